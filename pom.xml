@@ -17,9 +17,11 @@
     <module>core/client</module>
     <module>core/service</module>
     <module>core/server</module>
+    <module>adapters/outputs</module>
     <module>adapters/s3</module>
     <module>testing/sim</module>
     <module>testing/harness</module>
+    <module>testing/kit</module>
     <module>bench</module>
     <module>testing/chaos</module>
     <module>adapters/soupbintcp</module>

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-service</artifactId>
+      <artifactId>kestrel-outputs</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

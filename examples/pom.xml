@@ -15,8 +15,14 @@
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-service</artifactId>
+      <artifactId>kestrel-outputs</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-test-kit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <!-- Only the FIX gateway needs these, so they stay out of kestrel.jar. -->
     <dependency>

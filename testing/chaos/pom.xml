@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-service</artifactId>
+      <artifactId>kestrel-outputs</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -33,6 +33,18 @@
       <source>../core/service/pom.xml</source>
       <destName>maven/io/kestrel/kestrel-service/${project.version}/kestrel-service-${project.version}.pom</destName>
     </file>
+    <file>
+      <source>../adapters/outputs/pom.xml</source>
+      <destName>maven/io/kestrel/kestrel-outputs/${project.version}/kestrel-outputs-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../testing/harness/pom.xml</source>
+      <destName>maven/io/kestrel/kestrel-harness/${project.version}/kestrel-harness-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../testing/kit/pom.xml</source>
+      <destName>maven/io/kestrel/kestrel-test-kit/${project.version}/kestrel-test-kit-${project.version}.pom</destName>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -48,6 +60,7 @@
         <include>examples/fix.*</include>
         <include>examples/python/</include>
         <include>examples/src/main/</include>
+        <include>examples/src/test/java/io/kestrel/examples/QuotesTest.java</include>
         <include>journal/</include>
         <include>verification/</include>
         <include>bench/yardsticks/</include>
@@ -87,6 +100,21 @@
     <fileSet>
       <directory>../core/service/target</directory>
       <outputDirectory>maven/io/kestrel/kestrel-service/${project.version}</outputDirectory>
+      <includes><include>*-${project.version}*.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>../adapters/outputs/target</directory>
+      <outputDirectory>maven/io/kestrel/kestrel-outputs/${project.version}</outputDirectory>
+      <includes><include>*-${project.version}*.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>../testing/harness/target</directory>
+      <outputDirectory>maven/io/kestrel/kestrel-harness/${project.version}</outputDirectory>
+      <includes><include>*-${project.version}*.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>../testing/kit/target</directory>
+      <outputDirectory>maven/io/kestrel/kestrel-test-kit/${project.version}</outputDirectory>
       <includes><include>*-${project.version}*.jar</include></includes>
     </fileSet>
   </fileSets>

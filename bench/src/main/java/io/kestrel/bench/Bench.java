@@ -74,7 +74,7 @@ public final class Bench {
             await("The subscribers did not find the stream", () -> subscribers.slowestPosition() >= 0);
             // A reader counts twice, because one that must share its core with a spinning loader falls behind.
             int busyThreads = 2 * subscribers.seating.busyThreads() + (local == null ? 0 : local.relayThreads());
-            try (Publishers publishers = new Publishers(rig, busyThreads)) {
+            try (Publishers publishers = new Publishers(rig, busyThreads, services == null ? null : services.reader)) {
                 await("The gateways were not given their client IDs", publishers::areOpen);
                 progress.accept(
                         "node %d leads; %d loader and %d reader threads; warming up for %s, checked but not measured"
@@ -103,6 +103,9 @@ public final class Bench {
             meters.stop();
             List<Saboteur.Strike> strikes = saboteur.finish();
             drain(publishers::areDone, publishers::answers);
+            if (services != null) {
+                drain(() -> services.reader.loggedOrders() >= publishers.answers(), services.reader::loggedOrders);
+            }
             publishers.close();
             Tally tally = publishers.tally();
             long last = publishers.ledgers().stream()
@@ -111,7 +114,7 @@ public final class Bench {
                     .orElseThrow();
             drain(() -> subscribers.slowestPosition() > last, subscribers::slowestPosition);
             subscribers.close();
-            Latencies results = services == null ? null : awaitResults(publishers, services);
+            ResultReader.Figures results = services == null ? null : finishResults(publishers, services);
             casualties().forEach(rig.mishaps()::add);
             Thread.sleep(TRACE_DELAY);
             StageBreakdown stages =
@@ -120,9 +123,8 @@ public final class Bench {
         }
     }
 
-    private Latencies awaitResults(Publishers publishers, ServiceCopies services) throws InterruptedException {
+    private static ResultReader.Figures finishResults(Publishers publishers, ServiceCopies services) {
         long orders = publishers.ledgers().stream().mapToLong(Ledger::sequenced).sum();
-        drain(() -> services.results() >= orders, services::results);
         return services.finish(orders);
     }
 

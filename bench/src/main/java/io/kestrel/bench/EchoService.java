@@ -11,7 +11,7 @@ import org.agrona.collections.Hashing;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The service through which a run times its orders. It answers each order with one result, under its client's topic, and updates that client's word of a
+ * The service through which a run times its orders. It answers each order with a given number of results, under its client's topic, and updates that client's word of a
  * large state. A result's last field depends on that state, so a wrong snapshot makes its copy diverge.
  */
 final class EchoService implements Service {
@@ -20,6 +20,8 @@ final class EchoService implements Service {
 
     static final int SEQ = 8;
     static final int LENGTH = 24;
+    /** Among its order's results, from 0. */
+    static final int INDEX = 28;
 
     private static final int BALANCE = 16;
     private static final int RESULT_BYTES = 48;
@@ -28,6 +30,11 @@ final class EchoService implements Service {
     private final UnsafeBuffer state = new UnsafeBuffer(ByteBuffer.allocateDirect(STATE_BYTES));
     private final UnsafeBuffer result = new UnsafeBuffer(new byte[RESULT_BYTES]);
     private final byte[] chunk = new byte[64 << 10];
+    private final int resultsEach;
+
+    EchoService(int resultsEach) {
+        this.resultsEach = resultsEach;
+    }
 
     @Override
     public void onMessage(Message order, Context context) {
@@ -37,7 +44,10 @@ final class EchoService implements Service {
         result.putInt(LENGTH, order.length());
         result.putLong(SEQ, order.seq());
         result.putLong(BALANCE, state.getLong(account));
-        context.emit(order.client(), result, 0, RESULT_BYTES);
+        for (int i = 0; i < resultsEach; i++) {
+            result.putInt(INDEX, i);
+            context.emit(order.client(), result, 0, RESULT_BYTES);
+        }
     }
 
     @Override

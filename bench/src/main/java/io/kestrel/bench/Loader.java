@@ -33,6 +33,9 @@ final class Loader implements Worker {
     }
 
     final Tally tally;
+    /** Null unless the plan has a service. It is set before the thread starts. */
+    ResultInbox results;
+
     private final String name;
     private final Network network;
     private final RunClock clock;
@@ -103,6 +106,7 @@ final class Loader implements Worker {
         for (Link link : links) {
             work += poll(link);
         }
+        work += results == null ? 0 : results.poll();
         publishProgress();
         return work;
     }

@@ -21,14 +21,24 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
     private static final int MAX_READING_PROCESSES = 1000;
 
     public Plan(Target target, Load load, Audience audience, List<Fault> faults) {
-        this(target, load, audience, faults, new Services(0, null));
+        this(target, load, audience, faults, new Services(0, 1, null));
     }
 
     /**
      * @param copies how many copies of a service answer the messages; 0 for no service
+     * @param resultsEach how many results the service gives for a message
      * @param snapshotGap how often one more copy takes a snapshot; null for never
      */
-    public record Services(int copies, Duration snapshotGap) {}
+    public record Services(int copies, int resultsEach, Duration snapshotGap) {
+        private static final int MAX_RESULTS_EACH = 1000;
+
+        public Services {
+            require(
+                    resultsEach >= 1 && resultsEach <= MAX_RESULTS_EACH,
+                    "Give --results-each from 1 to " + MAX_RESULTS_EACH + ".");
+            require(copies > 0 || resultsEach == 1, "--results-each needs a service; add --service-copies 2.");
+        }
+    }
 
     /**
      * The relays of a run's own cluster. They form a tree, which is filled row by row.

@@ -30,6 +30,9 @@ final class Publishers implements AutoCloseable {
     private static final int MAX_OUTBOX_BYTES = 16 << 20;
 
     private final Rig rig;
+    /** Null unless the plan has a service. */
+    private final ResultReader results;
+
     private final List<Loader> loaders = new ArrayList<>();
     private final List<Ledger> ledgers = new ArrayList<>();
     private final List<WorkerThread> threads;
@@ -37,8 +40,9 @@ final class Publishers implements AutoCloseable {
     private int connections;
     private boolean closed;
 
-    Publishers(Rig rig, int readerThreads) {
+    Publishers(Rig rig, int readerThreads, ResultReader results) {
         this.rig = rig;
+        this.results = results;
         Plan.Load load = rig.plan().load();
         Traffic traffic = load.traffic();
         List<Share> links = spread(traffic.gateways(), traffic::rate, load.sockets());
@@ -114,6 +118,9 @@ final class Publishers implements AutoCloseable {
 
     private Loader addLoader(String name) {
         loaders.add(new Loader(name, rig.host().networks().get(), rig.clock(), rig.payloads(), new Tally(rig.plan())));
+        if (results != null) {
+            loaders.getLast().results = results.newInbox(loaders.getLast().network());
+        }
         return loaders.getLast();
     }
 
@@ -138,6 +145,9 @@ final class Publishers implements AutoCloseable {
         int expectedWaiting = Math.clamp((long) (rate * BUFFERED_SECONDS), 64, 1 << 16);
         ledgers.add(new Ledger(rig.plan().load().firstClient() + gateway, expectedWaiting, rig.violations()));
         loader.addGateway(link, gateway, ledgers.getLast(), arrivals);
+        if (results != null) {
+            results.route(gateway, loader.results);
+        }
     }
 
     /** Up to a third of the cores, but only a tenth, or as many as it must have, once the readers and relays need the rest. */

@@ -29,7 +29,7 @@ public final class Result {
             List<Saboteur.Strike> strikes,
             Meters meters,
             StageBreakdown stages,
-            Latencies results) {
+            ResultReader.Figures results) {
         this.tally = tally;
         this.deliveries = subscribers.latencies();
         this.strikes = strikes;
@@ -43,7 +43,9 @@ public final class Result {
         putPercentiles(json.putObject("ack_us"), acks);
         putPercentiles(json.putObject("delivery_us"), deliveries.measured());
         if (results != null) {
-            putResults(results);
+            putResults("early_result_us", results.taken());
+            json.put("early_share", rounded(results.earlyShare(), 4));
+            putResults("result_us", results.logged());
         }
         json.put("longest_gap_ms", rounded(tally.silences.longestNs() / 1e6, 2));
         putFaults(subscribers);
@@ -93,8 +95,8 @@ public final class Result {
         to.put("p999", microseconds(histogram, 99.9)).put("max", microseconds(histogram, 100));
     }
 
-    private void putResults(Latencies results) {
-        ObjectNode figures = json.putObject("result_us");
+    private void putResults(String name, Latencies results) {
+        ObjectNode figures = json.putObject(name);
         putPercentiles(figures, results.measured());
         if (!strikes.isEmpty()) {
             figures.put("p99_before_fault", microseconds(results.beforeFault(), 99))

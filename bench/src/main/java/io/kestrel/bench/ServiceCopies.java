@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.agrona.CloseHelper;
 
-/** A run's copies of the {@link EchoService}, each on a thread of its own, and the reader of their results. */
+/** A run's copies of the {@link EchoService}, each on a thread of its own, and the reader of their results. One copy hands that its results early. */
 final class ServiceCopies implements AutoCloseable {
     private record Running(ServiceCopy copy, WorkerThread thread) implements AutoCloseable {
         @Override
@@ -18,12 +18,15 @@ final class ServiceCopies implements AutoCloseable {
         }
     }
 
+    final ResultReader reader;
+
     private final Rig rig;
     private final ServiceCopy.Setup setup;
     private final List<Running> all = new CopyOnWriteArrayList<>();
     private final Queue<Running> publishing = new ConcurrentLinkedQueue<>();
-    private final ResultReader reader;
     private final WorkerThread readerThread;
+    /** The copy beside the gateways. Null after its death, until the next starts. */
+    private volatile Running beside;
 
     /** The snapshots go into that folder. */
     ServiceCopies(Rig rig, Path snapshots) {
@@ -32,6 +35,7 @@ final class ServiceCopies implements AutoCloseable {
         ServiceCopy.Access access = new ServiceCopy.Access(rig.host(), rig.cluster(), rig.key());
         this.setup = new ServiceCopy.Setup(
                 access, access, plan.load().firstClient() + plan.load().clients(), 0, snapshots);
+        this.reader = new ResultReader(rig, setup);
         for (int i = 0; i < plan.services().copies(); i++) {
             startPublisher();
         }
@@ -40,7 +44,6 @@ final class ServiceCopies implements AutoCloseable {
             saver.snapshotEvery(plan.services().snapshotGap());
             all.add(new Running(saver, rig.start(saver)));
         }
-        this.reader = new ResultReader(rig, setup.client());
         this.readerThread = rig.start(reader);
     }
 
@@ -48,36 +51,38 @@ final class ServiceCopies implements AutoCloseable {
     void startPublisher() {
         ServiceCopy copy = newCopy();
         copy.promote();
+        if (beside == null) {
+            copy.handOutputsTo(reader.outputs);
+        }
         Running running = new Running(copy, rig.start(copy));
+        beside = beside == null ? running : beside;
         all.add(running);
         publishing.add(running);
     }
 
     /** Stops the oldest publishing copy's thread. The copy closes nothing, as if its process had died. */
     void killPublisher() {
-        publishing.remove().thread.close();
+        Running victim = publishing.remove();
+        victim.thread.close();
+        beside = beside == victim ? null : beside;
     }
 
-    long results() {
-        return reader.results();
-    }
-
-    /** Stops the reader, and returns the time from each order's being due to its result. */
-    Latencies finish(long orders) {
+    /** Stops the reader. The loaders must have ended. */
+    ResultReader.Figures finish(long orders) {
         readerThread.close();
-        if (results() < orders) {
-            rig.mishaps().add((orders - results()) + " orders have no result");
+        if (reader.loggedOrders() < orders) {
+            rig.mishaps().add((orders - reader.loggedOrders()) + " orders have no result");
         }
-        return reader.latencies;
+        return reader.figures();
     }
 
     @Override
     public void close() {
-        CloseHelper.closeAll(readerThread, reader);
         CloseHelper.closeAll(all);
+        CloseHelper.closeAll(readerThread, reader);
     }
 
     private ServiceCopy newCopy() {
-        return new ServiceCopy(setup, new EchoService(), rig.mishaps()::add);
+        return new ServiceCopy(setup, new EchoService(rig.plan().services().resultsEach()), rig.mishaps()::add);
     }
 }

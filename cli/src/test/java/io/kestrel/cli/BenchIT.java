@@ -36,13 +36,16 @@ class BenchIT {
     }
 
     @Test
-    void everyOrderHasOneResultThoughTheLeaderAndBothCopiesOfTheServiceDie() throws Exception {
-        JsonNode result = run("--rate 5000 --seconds 7 --gateways 8 --service-copies 2 --snapshot-every 1s"
-                + " --fault 2s:kill-service:1s --fault 4s:kill-leader:1s --fault 5s:kill-service");
+    void everyOrderHasItsResultsThoughTheLeaderAndBothCopiesOfTheServiceDie() throws Exception {
+        JsonNode result =
+                run("--rate 5000 --seconds 7 --gateways 8 --service-copies 2 --results-each 2 --snapshot-every 1s"
+                        + " --fault 2s:kill-service:1s --fault 4s:kill-leader:1s --fault 5s:kill-service");
 
         assertThat(result.get("complaints")).isEmpty();
         assertThat(result.at("/result_us/p50").asDouble())
                 .isGreaterThan(result.at("/ack_us/p50").asDouble());
+        assertThat(result.at("/early_result_us/p50").asDouble()).isPositive();
+        assertThat(result.get("early_share").asDouble()).isPositive();
     }
 
     @Test

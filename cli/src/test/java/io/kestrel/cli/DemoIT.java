@@ -25,6 +25,7 @@ class DemoIT {
                     .contains("leader of the orders", "Killed engine A", "leader of the results", "latest trades")
                     .contains("resumes at position " + report.get("engine_resumed_at") + ",")
                     .contains("differs from the stream on the input at position", "Promoted it", "|150=4|")
+                    .contains("The gateways took " + report.get("results") + " results")
                     .doesNotContain("resumes at position 0,");
             assertThat(parts).isNotEmpty().noneMatch(ProcessHandle::isAlive);
             assertThat(scratch).isEmptyDirectory();

@@ -80,7 +80,7 @@ class ReleaseIT {
                     .startsWith("kestrel " + version + "\n")
                     .contains("wire version", "file format");
             assertThat(folder.resolve("docs/programming.md")).content().contains("kestrel-client:" + version);
-            for (String module : List.of("log", "transport", "client", "service")) {
+            for (String module : List.of("log", "transport", "client", "service", "outputs", "harness", "test-kit")) {
                 for (String ending : List.of(".pom", ".jar", "-sources.jar")) {
                     assertThat(folder.resolve("maven/io/kestrel/kestrel-%1$s/%2$s/kestrel-%1$s-%2$s%3$s"
                                     .formatted(module, version, ending)))

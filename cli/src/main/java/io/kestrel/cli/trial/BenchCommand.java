@@ -122,6 +122,12 @@ public final class BenchCommand implements Callable<Integer> {
     int serviceCopies;
 
     @Option(
+            names = "--results-each",
+            paramLabel = "R",
+            description = "The service's results for a message. Default: 1.")
+    int resultsEach = 1;
+
+    @Option(
             names = "--snapshot-every",
             paramLabel = "TIME",
             description = "One more copy saves the service's 64 MiB that often.")
@@ -227,7 +233,7 @@ public final class BenchCommand implements Callable<Integer> {
                     offered,
                     audience.plan(drops ? Via.UDP : Via.SHM),
                     parsed,
-                    new Plan.Services(serviceCopies, snapshotGap));
+                    new Plan.Services(serviceCopies, resultsEach, snapshotGap));
         } catch (KestrelException e) {
             throw new UsageException(e.getMessage());
         }

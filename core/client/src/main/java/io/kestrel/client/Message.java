@@ -16,6 +16,15 @@ public final class Message {
         this.frames = frames;
     }
 
+    /** A view of a copy of that message, which stays valid, for a test of a handler. Its next position follows from its length. */
+    public static Message of(Delivery kept) {
+        Message message = new Message(BatchRun.atMessage(
+                kept.position(), kept.timeNs(), kept.client(), kept.seq(), kept.topic(), kept.bytes()));
+        message.number = kept.number();
+        message.isTimeUncertain = kept.isTimeUncertain();
+        return message;
+    }
+
     public long position() {
         return frames.framePosition() + shift;
     }

@@ -3,6 +3,7 @@ package io.kestrel.log;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A cursor over consecutive verified batches and their frames. It does the job of {@link Batch} for subscribers, of which one host
@@ -24,6 +25,26 @@ public final class BatchRun {
     private int frame;
     private int nextFrame;
     private int word;
+
+    /** A cursor that stands at one made-up message. Its batch has no checksum. */
+    public static BatchRun atMessage(long position, long timeNs, int client, long seq, long topic, byte[] bytes) {
+        int payloadBytes = Topic.bytes(topic) + bytes.length;
+        UnsafeBuffer batch = new UnsafeBuffer(new byte[Batch.HEADER_BYTES + Frame.bytes(payloadBytes)]);
+        batch.putInt(Batch.LENGTH, batch.capacity());
+        batch.putLong(Batch.POSITION, position - Batch.HEADER_BYTES);
+        batch.putLong(Batch.TIME, timeNs);
+        int type = topic == Topic.NONE ? Frame.MESSAGE : Frame.TOPIC_MESSAGE;
+        Frame.putHeader(batch, Batch.HEADER_BYTES, type, client, seq, payloadBytes);
+        BatchRun run = new BatchRun();
+        run.wrap(batch, 0, batch.capacity());
+        run.nextBatch();
+        run.nextFrame();
+        if (topic != Topic.NONE) {
+            batch.putLong(run.payloadOffset(), topic);
+        }
+        batch.putBytes(run.payloadOffset() + run.topicBytes(), bytes);
+        return run;
+    }
 
     /** Moves to just before the batches that fill {@code length} bytes from that offset. */
     public void wrap(DirectBuffer newBuffer, int offset, int length) {

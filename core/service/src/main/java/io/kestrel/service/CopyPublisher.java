@@ -47,6 +47,11 @@ final class CopyPublisher implements AutoCloseable {
         return work + twin.poll() + (timeRequester == twin ? 0 : timeRequester.poll());
     }
 
+    /** Whether the copy has agreed with every output that the stream had when its twin opened. Only then are its outputs' numbers certain. */
+    boolean hasCaughtUp() {
+        return matcher.matched() >= twin.outputsAtOpening();
+    }
+
     long patienceNs() {
         return Math.min(twin.patienceNs(), timeRequester.patienceNs());
     }

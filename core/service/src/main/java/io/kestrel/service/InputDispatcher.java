@@ -28,6 +28,9 @@ final class InputDispatcher implements Subscriber.Handler, Context {
     /** A poll takes no further input after this long, so that a slow service's outputs leave, and its twin keeps its session. */
     private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** Early outputs leave in runs of this size, which share the cost of crossing to another thread. */
+    private static final int RUN_BYTES = 1 << 10;
+
     final Timers timers = new Timers();
 
     private final Service service;
@@ -35,6 +38,9 @@ final class InputDispatcher implements Subscriber.Handler, Context {
     private final int client;
     private final OutputQueue outputs;
     private final int maxPayloadBytes;
+    /** Called between inputs, once a run of outputs has gathered or the coarse clock has moved. */
+    private final Runnable onRun;
+
     private final UnsafeBuffer view = new UnsafeBuffer();
     /** For an input with several outputs: the latest of each topic. */
     private final Long2LongHashMap latestByTopic = new Long2LongHashMap(Long.MIN_VALUE);
@@ -48,13 +54,17 @@ final class InputDispatcher implements Subscriber.Handler, Context {
     private long timeNs;
     private long firstOutput;
     private long pollStartNs;
+    private long runStart;
+    private long runStartNs;
 
-    InputDispatcher(Service service, NanoClock clock, int client, OutputQueue outputs, int maxPayloadBytes) {
+    InputDispatcher(
+            Service service, NanoClock clock, int client, OutputQueue outputs, int maxPayloadBytes, Runnable onRun) {
         this.service = service;
         this.clock = clock;
         this.client = client;
         this.outputs = outputs;
         this.maxPayloadBytes = maxPayloadBytes;
+        this.onRun = onRun;
     }
 
     @Override
@@ -177,8 +187,14 @@ final class InputDispatcher implements Subscriber.Handler, Context {
 
     private void endInput() {
         markOutputs();
-        if (!wantsInputs() || pollNs() >= POLL_NS) {
+        long nowNs = clock.nanoTime();
+        if (!wantsInputs() || nowNs - pollStartNs >= POLL_NS) {
             throw pause;
+        }
+        if (outputs.tail() - runStart >= RUN_BYTES || nowNs != runStartNs) {
+            runStart = outputs.tail();
+            runStartNs = nowNs;
+            onRun.run();
         }
     }
 

@@ -15,8 +15,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 public record Output(byte[] bytes, long inputPosition, boolean isLast, boolean isLastOfTopic) {
     public static final int TRAILER_BYTES = Long.BYTES;
 
-    static final long MORE = 1L << 63;
-    static final long MORE_OF_TOPIC = 1L << 62;
+    public static final long MORE = 1L << 63;
+    public static final long MORE_OF_TOPIC = 1L << 62;
 
     /** The message must be one of a service's client ID. */
     public static Output of(Delivery message) {
@@ -34,7 +34,7 @@ public record Output(byte[] bytes, long inputPosition, boolean isLast, boolean i
                 (trailer & MORE_OF_TOPIC) == 0);
     }
 
-    static long inputPositionIn(long trailer) {
+    public static long inputPositionIn(long trailer) {
         return trailer & ~(MORE | MORE_OF_TOPIC);
     }
 }

@@ -88,6 +88,11 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     /** Null until promoted. */
     private CopyPublisher publisher;
 
+    /** Null unless outputs are wanted early. */
+    private Consumer<EarlyOutputs> earlyHandler;
+    /** Null until the first is handed over. */
+    private EarlyOutputs early;
+
     /** While the outputs of a slow handler are awaited: until when. Otherwise {@link Long#MIN_VALUE}. */
     private long restUntilNs = Long.MIN_VALUE;
 
@@ -114,7 +119,8 @@ public final class ServiceCopy implements Worker, AutoCloseable {
                 setup.inputs.host.ticks().get(),
                 setup.client,
                 matcher.computed,
-                setup.outputs.cluster.settings().geometry().maxPayloadBytes());
+                setup.outputs.cluster.settings().geometry().maxPayloadBytes(),
+                this::handOver);
         if (!setup.inputs.key.grant().mayReadEverything()) {
             throw new KestrelException(
                     "A service's key must read the whole stream; make one with `kestrel key add --role publish-subscribe --client ID --read all --write all`.");
@@ -153,6 +159,11 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     /** Before the first poll: as {@link ServiceRunner.Builder#keepOutputsOfLostInputs}. */
     public void keepOutputsOfLostInputs(long historyStart) {
         matcher.acceptedHistoryStart = historyStart;
+    }
+
+    /** Before the first poll: as {@link ServiceRunner.Builder#handOutputsTo}. */
+    public void handOutputsTo(Consumer<EarlyOutputs> handler) {
+        earlyHandler = handler;
     }
 
     /** Any thread: every input before this position has been handled. */
@@ -294,10 +305,26 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         if (publisher == null) {
             publisher = new CopyPublisher(setup, network, matcher, dispatcher);
         }
+        handOver();
         if (cannotPublish.needsAlert(publisher.isStuck(inputs, wantsInputs(), outputs))) {
             alerts.accept("Service " + setup.client + " cannot publish: " + publisher.whyStuck() + ".");
         }
         return publisher.poll(inputs, outputs, dispatcher.timers.firstNs());
+    }
+
+    /** Nothing is handed over while the stream has an output that this copy has yet to compare. */
+    private void handOver() {
+        if (earlyHandler == null || publisher == null || !matcher.observed.isEmpty()) {
+            return;
+        }
+        if (early == null && publisher.hasCaughtUp() && inputs.isLocated() && outputs.isLocated()) {
+            early = new EarlyOutputs(
+                    matcher.computed,
+                    new EarlyOutputs.Origin(setup.client, outputs.historyStart(), inputs.historyStart()));
+        }
+        if (early != null && early.skipThrough(matcher.matched())) {
+            earlyHandler.accept(early);
+        }
     }
 
     /** A snapshot counts only once its outputs are in the stream, because a copy that starts from it never makes them again. */

@@ -49,6 +49,7 @@ public final class ServiceRunner implements AutoCloseable {
         private long acceptedHistoryStart;
         private boolean onlyCompares;
         private SnapshotStore store;
+        private Consumer<EarlyOutputs> earlyHandler;
         private Duration snapshotGap = Duration.ofMinutes(1);
         private Consumer<String> alerts = alert -> LOG.log(System.Logger.Level.WARNING, alert);
 
@@ -95,6 +96,16 @@ public final class ServiceRunner implements AutoCloseable {
             return this;
         }
 
+        /**
+         * Also hands each output to that handler as soon as it is worked out, one commit before the stream has it. The
+         * handler runs on the copy's thread, and is usually an {@code io.kestrel.outputs.OutputReader}. A copy hands
+         * nothing over while it only compares, or until it has agreed with all that the stream had when it began to publish.
+         */
+        public Builder handOutputsTo(Consumer<EarlyOutputs> handler) {
+            earlyHandler = handler;
+            return this;
+        }
+
         /** The default is a minute. With zero, this runner takes no snapshots and has no second instance, so another must take them. */
         public Builder snapshotEvery(Duration gap) {
             snapshotGap = gap;
@@ -132,7 +143,8 @@ public final class ServiceRunner implements AutoCloseable {
             }
         }
 
-        ServiceCopy.Setup setup() {
+        /** The clusters, keys and client ID, as they are now. */
+        public ServiceCopy.Setup setup() {
             return new ServiceCopy.Setup(inputs, outputs, client, firstPosition, snapshots);
         }
     }
@@ -170,6 +182,7 @@ public final class ServiceRunner implements AutoCloseable {
         this.copy = openCopy(folder, check);
         this.startPosition = copy.position();
         opened.push(copy);
+        copy.handOutputsTo(builder.earlyHandler);
         try {
             if (!builder.onlyCompares) {
                 // Before its first input, on which a handler may throw.

@@ -21,6 +21,7 @@ final class Twin implements Publisher.Listener, AutoCloseable {
     private final ServiceCopy.Access access;
     private final Connection connection;
     private long retryNs;
+    private long outputsAtOpening = Long.MAX_VALUE;
 
     Twin(ServiceCopy.Access access, Network network, int client) {
         this.access = access;
@@ -54,7 +55,15 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         if (publisher.state() == Publisher.State.OPEN && publisher.precedesLoss()) {
             throw cannotPublish(publisher.client(), Failure.LOST);
         }
+        if (outputsAtOpening == Long.MAX_VALUE && publisher.state() == Publisher.State.OPEN) {
+            outputsAtOpening = publisher.lastSequenced();
+        }
         return work;
+    }
+
+    /** {@link Long#MAX_VALUE} until it has opened. */
+    long outputsAtOpening() {
+        return outputsAtOpening;
     }
 
     /** Whether it has the client ID, and a session with some node. */

@@ -47,6 +47,9 @@ public final class Demo {
     private final Market dropCopy = new Market();
     private final Screen screen;
     private final List<Future<?>> traders = new ArrayList<>();
+    /** Null until the clusters run. */
+    private Answers answers;
+
     private volatile boolean open = true;
     private volatile boolean isBrokerConnected = true;
 
@@ -76,7 +79,9 @@ public final class Demo {
         processes.startClusters(port, OPERATOR, BROKER);
         processes.startEngine("A");
         processes.startEngine("B");
-        try (ExecutorService threads = Executors.newCachedThreadPool();
+        answers = new Answers(venue.engine(processes.snapshots()));
+        try (Answers _ = answers;
+                ExecutorService threads = Executors.newCachedThreadPool();
                 Kestrel gateways = venue.orders().connect("gateways");
                 Kestrel marketData = venue.results().connect("market");
                 Kestrel backOffice = venue.results().connect("drop-copy")) {
@@ -85,7 +90,7 @@ public final class Demo {
             threads.execute(() -> market.follow(live));
             threads.execute(() -> dropCopy.follow(brokers));
             for (int client = 1; client < BROKER; client++) {
-                Trader trader = new Trader(gateways.gateway(client), orders);
+                Trader trader = new Trader(gateways.gateway(client), answers, orders);
                 traders.add(threads.submit(() -> trader.tradeWhile(() -> open)));
             }
             traders.add(threads.submit(this::tradeAsBroker));
@@ -93,11 +98,10 @@ public final class Demo {
                     + Engine.CLIENT + ".");
             long resumedAt = breakThings();
             tryFaultyVersion();
-            try (ServiceRunner next =
-                    venue.engine(processes.snapshots()).compareOnly().start(Engine::new)) {
+            try (ServiceRunner next = besideTheGateways().start(Engine::new)) {
                 upgradeTo(next);
                 disconnectBroker();
-                Trader operator = new Trader(gateways.gateway(OPERATOR), orders);
+                Trader operator = new Trader(gateways.gateway(OPERATOR), answers, orders);
                 long auction = closeWithAuction(operator);
                 tradeOverFix(port + FIX_PORT_OFFSET);
                 return check(operator.send(new Order.Cancel(auction)), resumedAt);
@@ -109,7 +113,7 @@ public final class Demo {
 
     private void tradeAsBroker() {
         try (Kestrel own = venue.orders().connect("gateways")) {
-            Trader broker = new Trader(own.gateway(BROKER), orders);
+            Trader broker = new Trader(own.gateway(BROKER), answers, orders);
             broker.send(new Order.Limit(Side.BUY, FAR_BELOW_THE_MARKET, 10));
             broker.tradeWhile(() -> open && isBrokerConnected);
         }
@@ -134,9 +138,13 @@ public final class Demo {
         return Long.parseLong(start.replaceAll("\\D", ""));
     }
 
+    /** Such a copy hands the gateways nothing until it is promoted. */
+    private ServiceRunner.Builder besideTheGateways() {
+        return venue.engine(processes.snapshots()).compareOnly().handOutputsTo(answers.reader);
+    }
+
     private void tryFaultyVersion() {
-        try (ServiceRunner faulty =
-                venue.engine(processes.snapshots()).compareOnly().start(FaultyEngine::new)) {
+        try (ServiceRunner faulty = besideTheGateways().start(FaultyEngine::new)) {
             CompletableFuture<Void> stopped = CompletableFuture.runAsync(faulty::join);
             watchUntil("the faulty engine to stop", stopped::isDone);
             screen.tell("Tried a new version that ignores cancels. It only compared, and stopped: "
@@ -151,6 +159,8 @@ public final class Demo {
         processes.killEngine("A");
         screen.tell("A mended version agreed on " + (next.matchedOutputs() - before)
                 + " results. Promoted it, and killed engine A.");
+        watchUntil("an early result", () -> answers.early() > 0);
+        screen.tell("It runs beside the gateways, so they now get its results after one commit, and not two.");
     }
 
     private void tradeOverFix(int port) throws IOException {
@@ -189,6 +199,9 @@ public final class Demo {
             CompletableFuture<Void> stopped = CompletableFuture.runAsync(replay::join);
             watchUntil("the replay", () -> stopped.isDone() || replay.agreedPosition() > lastOrder);
             boolean same = !stopped.isDone() && replay.matchedOutputs() == results.messageCount();
+            watchUntil("the gateways' results", () -> !same || answers.confirmed() >= replay.matchedOutputs());
+            screen.tell("The gateways took " + answers.confirmed() + " results, " + answers.early()
+                    + " of them before the log had them. The log agrees with each.");
             screen.tell("Replayed all " + orders + " orders in a new engine: "
                     + (same ? "the same " + replay.matchedOutputs() + " results, each once." : "THE RESULTS DIFFER."));
             return new Report(
@@ -222,6 +235,7 @@ public final class Demo {
             throw new KestrelException("The demo was stopped before its check.");
         }
         processes.requireEnginesAlive();
+        answers.requireSound();
         for (Future<?> trader : traders) {
             if (trader.state() == Future.State.FAILED) {
                 throw new KestrelException(trader.exceptionNow().getMessage(), trader.exceptionNow());

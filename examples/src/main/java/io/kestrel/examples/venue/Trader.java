@@ -12,19 +12,21 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
-/** A gateway that sends random orders around a drifting price, and cancels each that it has left too long. */
+/** A gateway that sends random orders around a drifting price, and cancels each that has rested too long. */
 final class Trader {
     private static final int MAX_OPEN_ORDERS = 40;
     private static final int MAX_RETRIES = 10;
     private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(3);
 
     private final Gateway gateway;
+    private final Answers answers;
     private final RandomGenerator random = new SplittableRandom();
     private final Queue<Long> open = new ArrayDeque<>();
     private final AtomicLong acknowledged;
 
-    Trader(Gateway gateway, AtomicLong acknowledged) {
+    Trader(Gateway gateway, Answers answers, AtomicLong acknowledged) {
         this.gateway = gateway;
+        this.answers = answers;
         this.acknowledged = acknowledged;
     }
 
@@ -32,7 +34,10 @@ final class Trader {
         while (marketIsOpen.getAsBoolean()) {
             open.add(send(nextOrder()));
             if (open.size() > MAX_OPEN_ORDERS) {
-                send(new Order.Cancel(open.remove()));
+                long oldest = open.remove();
+                if (!answers.isDone(oldest)) {
+                    send(new Order.Cancel(oldest));
+                }
             }
             LockSupport.parkNanos(PAUSE_NS);
         }

@@ -93,7 +93,7 @@ class DocumentsTest {
     @Test
     void everyListingInTheProgrammersGuideIsPartOfAnExample() throws IOException {
         StringBuilder examples = new StringBuilder();
-        for (Path file : filesUnder(ROOT.resolve("examples/src/main/java"))) {
+        for (Path file : filesUnder(ROOT.resolve("examples/src"))) {
             examples.append(Files.readString(file).replaceAll("\\s", ""));
         }
 
