@@ -6,6 +6,7 @@ import io.kestrel.chaos.Chaos;
 import io.kestrel.chaos.Fault;
 import io.kestrel.chaos.check.Checker;
 import io.kestrel.chaos.check.Verdict;
+import io.kestrel.chaos.clients.GatewayRecord;
 import io.kestrel.chaos.clients.Gateways;
 import io.kestrel.chaos.clients.HashingService;
 import io.kestrel.chaos.clients.Venue;
@@ -91,7 +92,7 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--doomed", hidden = true)
     boolean doomed;
 
-    /** As {@link #doomed}, for a copy of the run's service, with its folder of snapshots. See journal/switches.md. */
+    /** As {@link #doomed}, for a copy of the run's service, with its folder of snapshots; {@link #dir} is then its gateway's record. See journal/switches.md. */
     @Option(names = "--service-copy", hidden = true)
     Path serviceSnapshots;
 
@@ -109,7 +110,7 @@ public final class ChaosCommand implements Callable<Integer> {
         if (doomed) {
             Gateways.runDoomed(new Venue(client.cluster(), client.key(), dir), 0, Termination.intercept());
         } else if (serviceSnapshots != null) {
-            HashingService.runCopy(client.given, serviceSnapshots, Termination.intercept());
+            HashingService.runCopy(client.given, serviceSnapshots, new GatewayRecord(dir), Termination.intercept());
         } else if (check != null) {
             report(List.of(Checker.check(check)), check, "--check " + check);
         } else if (client.given != null) {

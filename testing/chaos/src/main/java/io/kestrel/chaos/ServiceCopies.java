@@ -1,16 +1,19 @@
 package io.kestrel.chaos;
 
+import io.kestrel.chaos.clients.GatewayRecord;
 import io.kestrel.chaos.clients.ServiceAudit;
 import io.kestrel.chaos.clients.Venue;
 import io.kestrel.harness.Program;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Two copies of a service as processes, which share a folder of snapshots. During each episode they suffer a fault of their own. */
+/** Two copies of a service as processes, which share a folder of snapshots. Each has a gateway beside it. During each episode they suffer a fault of their own. */
 final class ServiceCopies implements AutoCloseable {
     private static final int MAX_DELAY_MS = 600;
 
@@ -19,7 +22,7 @@ final class ServiceCopies implements AutoCloseable {
     private final SplittableRandom random;
     private final ServiceAudit audit;
     private final Program[] copies = new Program[2];
-    private final Map<String, Long> faults = new TreeMap<>();
+    private final Map<String, Long> counts = new TreeMap<>();
 
     ServiceCopies(Rig rig, Trial trial, long seed) {
         this.rig = rig;
@@ -38,7 +41,7 @@ final class ServiceCopies implements AutoCloseable {
         } finally {
             String fault = "service: " + strike.join();
             trial.note("  " + fault);
-            faults.merge(fault, 1L, Long::sum);
+            counts.merge(fault, 1L, Long::sum);
         }
     }
 
@@ -58,12 +61,14 @@ final class ServiceCopies implements AutoCloseable {
         if (!Venue.await(Trial.PATIENCE_NS, () -> audit.settledPosition() >= commit)) {
             throw trial.stuck(5, "the service still owes an output or a timer at the end");
         }
+        List<ServiceAudit.Due> due = audit.due();
+        IntStream.range(0, copies.length).forEach(copy -> checkGateway(copy, due));
         Stream.of(copies).forEach(copy -> copy.kill().awaitEnd());
     }
 
     /** What was done and checked. Ask after {@link #close}. */
     Map<String, Long> counts() {
-        Map<String, Long> all = new TreeMap<>(faults);
+        Map<String, Long> all = new TreeMap<>(counts);
         all.putAll(audit.counts());
         return all;
     }
@@ -72,6 +77,26 @@ final class ServiceCopies implements AutoCloseable {
     public void close() {
         Stream.of(copies).forEach(copy -> copy.kill().awaitEnd());
         audit.close();
+    }
+
+    /** In all its lives together, a gateway must have taken each output once and in order. */
+    private void checkGateway(int copy, List<ServiceAudit.Due> due) {
+        GatewayRecord record = new GatewayRecord(recordOf(copy));
+        if (!Venue.await(Trial.PATIENCE_NS, () -> record.lines().size() >= due.size())) {
+            throw trial.stuck(5, "the gateway beside copy " + copy + " lacks outputs at the end");
+        }
+        List<GatewayRecord.Line> lines = record.lines();
+        for (int i = 0; i < due.size(); i++) {
+            GatewayRecord.Line line = lines.get(i);
+            if (line.number() != i + 1 || !due.get(i).equals(new ServiceAudit.Due(line.topic(), line.digest()))) {
+                throw trial.stuck(3, "the gateway beside copy " + copy + " took " + line + " as output " + (i + 1));
+            }
+            counts.merge("service: outputs taken " + (line.wasEarly() ? "early" : "from the log"), 1L, Long::sum);
+        }
+    }
+
+    private Path recordOf(int copy) {
+        return rig.folder.resolve("service-" + copy + ".taken");
     }
 
     private String strike() {
@@ -102,7 +127,13 @@ final class ServiceCopies implements AutoCloseable {
     private void restore() {
         for (int i = 0; i < copies.length; i++) {
             if (copies[i] == null || !copies[i].isAlive()) {
-                copies[i] = rig.launch("service-" + i, "chaos", "--service-copy", rig.folder.resolve("snapshots"));
+                copies[i] = rig.launch(
+                        "service-" + i,
+                        "chaos",
+                        "--service-copy",
+                        rig.folder.resolve("snapshots"),
+                        "--dir",
+                        recordOf(i));
             }
             copies[i].resume();
         }

@@ -5,6 +5,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.Filter;
+import io.kestrel.outputs.OutputReader;
 import io.kestrel.service.Context;
 import io.kestrel.service.Service;
 import io.kestrel.service.ServiceRunner;
@@ -34,11 +35,27 @@ public final class HashingService implements Service {
 
     private long hash;
 
-    /** Runs one copy until it is told to stop. It may start during an outage, which it waits out. */
-    public static void runCopy(Path clusterFile, Path snapshots, CompletableFuture<?> stop) {
+    /** Runs one copy, and a gateway beside it, until it is told to stop. It may start during an outage, which it waits out. */
+    public static void runCopy(Path clusterFile, Path snapshots, GatewayRecord record, CompletableFuture<?> stop) {
         ServiceRunner.Builder builder = ServiceRunner.builder(
                         clusterFile, clusterFile.resolveSibling(KeyFile.OPERATOR), CLIENT, snapshots)
                 .snapshotEvery(SNAPSHOT_GAP);
+        try (OutputReader outputs = record.resume(builder.setup())) {
+            CompletableFuture<Void> copy = CompletableFuture.runAsync(
+                    () -> runUntil(stop, builder.handOutputsTo(outputs)),
+                    Thread.ofPlatform().daemon()::start);
+            while (!copy.isDone()) {
+                if (outputs.poll(output ->
+                                record.append(output, outputs.bookmark().orElseThrow()))
+                        == 0) {
+                    outputs.await();
+                }
+            }
+            copy.join();
+        }
+    }
+
+    private static void runUntil(CompletableFuture<?> stop, ServiceRunner.Builder builder) {
         while (!stop.isDone()) {
             ServiceRunner runner;
             try {

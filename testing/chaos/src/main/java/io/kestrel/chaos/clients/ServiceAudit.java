@@ -15,6 +15,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -35,6 +36,10 @@ public final class ServiceAudit implements Subscriber.Handler, Context, AutoClos
     @SuppressWarnings("ArrayRecordComponent") // never compared as a whole
     private record Expected(long inputPosition, long topic, byte[] bytes) {}
 
+    /** An output that the service owes, or has given. */
+    public record Due(long topic, long digest) {}
+
+    private final List<Due> due = Collections.synchronizedList(new ArrayList<>());
     private final HashingService service = new HashingService();
     private final Map<Long, Long> timersNs = new TreeMap<>();
     private final List<Expected> ofThisInput = new ArrayList<>();
@@ -62,6 +67,11 @@ public final class ServiceAudit implements Subscriber.Handler, Context, AutoClos
     /** Any thread: the latest position at which no output was missing and no timer was set. */
     public long settledPosition() {
         return settledPosition;
+    }
+
+    /** Any thread: all of the service's outputs so far, in order. */
+    public List<Due> due() {
+        return List.copyOf(due);
     }
 
     /** What was checked. Ask after {@link #close}. */
@@ -172,6 +182,7 @@ public final class ServiceAudit implements Subscriber.Handler, Context, AutoClos
                 .putLong(position | (later.isEmpty() ? 0 : NOT_LAST) | (isLastOfTopic ? 0 : NOT_LAST_OF_TOPIC))
                 .array();
         missing.add(new Expected(position, output.topic, bytes));
+        due.add(new Due(output.topic, Diary.digest(bytes)));
         diary.write(new OutputDue(System.nanoTime(), HashingService.CLIENT, ++outputs, Diary.digest(bytes)));
     }
 
