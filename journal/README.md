@@ -179,6 +179,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 
 ## The network and the host
 
+- [Ordinary trouble on a host](ordinary-trouble-on-a-host.md)
 - [One scheduler for a node's link](link-scheduler.md)
 - [Backing off on a slow link without starving on a lossy one](loss-and-congestion.md)
 - [A cut of the congestion window is judged one round later](useless-cuts.md)

@@ -168,3 +168,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="KestrelSubscribersBehind", instance="hung"}', value: 1}
           - {labels: '{alertname="KestrelPublishersHeldBack", instance="flooded"}', value: 1}
+
+  - name: a table of clients that is four fifths full raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_client_ids{instance="crowded"}', values: 23000+0x2}
+      - {series: 'kestrel_client_ids_left{instance="crowded"}', values: 5672+0x2}
+      - {series: 'kestrel_client_ids{instance="roomy"}', values: 4000+0x2}
+      - {series: 'kestrel_client_ids_left{instance="roomy"}', values: 24672+0x2}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="KestrelClientIdsRunningOut", instance="crowded"}', value: 1}

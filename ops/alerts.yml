@@ -261,6 +261,13 @@ groups:
           summary: "The cold tier lacks messages that {{ $labels.instance }} has had for {{ $value | humanizeDuration }}."
           runbook: "docs/runbook.md#trouble-with-the-cold-tier"
 
+      - alert: KestrelClientIdsRunningOut
+        expr: kestrel_client_ids_left < kestrel_client_ids / 4
+        labels: {severity: warning}
+        annotations:
+          summary: "The table of {{ $labels.instance }} has room for only {{ $value }} more client IDs."
+          runbook: "docs/runbook.md#client-ids-run-out"
+
       - alert: KestrelColdStoreAwaitsClaim
         expr: kestrel_cold_store_awaits_claim == 1
         for: 10m

@@ -1,6 +1,7 @@
 package io.kestrel.cli.doctor;
 
 import io.kestrel.cli.cluster.Diagnosis;
+import io.kestrel.client.Cluster;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.transport.Address;
 import java.net.DatagramSocket;
@@ -46,10 +47,20 @@ public record AddressCheck(List<Long> nodes, LongPredicate isOwn) {
     }
 
     public Diagnosis ofNode(int id, long address) {
-        return Address.isResolved(address)
-                ? of("node " + id, address)
-                : Diagnosis.warn(
-                        CHECK, "the name of node " + id + " has no IPv4 address", "add it to DNS or /etc/hosts");
+        if (!Address.isResolved(address)) {
+            return Diagnosis.warn(
+                    CHECK, "the name of node " + id + " has no IPv4 address", "add it to DNS or /etc/hosts");
+        }
+        Diagnosis alone = of("node " + id, address);
+        for (int other = 0; other < nodes.size() && alone.level() == Diagnosis.Level.OK; other++) {
+            if (other != id && sharePorts(address, nodes.get(other))) {
+                return Diagnosis.warn(
+                        CHECK,
+                        "nodes " + id + " and " + other + " would share ports at " + Address.host(address),
+                        "correct the name that is out of date, or leave each node " + Cluster.PORTS + " ports");
+            }
+        }
+        return alone;
     }
 
     /** A relay for its own host alone may listen on loopback, if it asks for that in so many words. */
@@ -78,6 +89,11 @@ public record AddressCheck(List<Long> nodes, LongPredicate isOwn) {
 
     private boolean isOnAnotherHost(long address) {
         return Address.isResolved(address) && !isLoopback(address) && !isOwn.test(address);
+    }
+
+    private static boolean sharePorts(long one, long other) {
+        return Address.ip(one) == Address.ip(other)
+                && Math.abs(Address.port(one) - Address.port(other)) < Cluster.PORTS;
     }
 
     private static boolean isLoopback(long address) {

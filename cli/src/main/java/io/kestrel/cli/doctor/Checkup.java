@@ -34,6 +34,12 @@ record Checkup(Settings settings, Path folder) {
     /** What retention keeps whatever the settings, and the one being written. */
     private static final int LEAST_SEGMENTS = 6;
 
+    /** The launcher has a new node touch this much. */
+    private static final long LEAST_HEAP_BYTES = 400 << 20;
+
+    /** The rest of the heap, the JVM, and the buffers of 400 gateways. */
+    private static final long BUSY_BYTES = 1 << 30;
+
     Diagnosis sync() {
         String check = "sync time";
         try {
@@ -88,6 +94,19 @@ record Checkup(Settings settings, Path folder) {
                                 + " cores for peak load; with fewer, keep spin = 0 and election_timeout at 100ms or more");
     }
 
+    /** @param limitBytes the host's memory, or a container's limit, against which shared memory counts too */
+    Diagnosis memory(long limitBytes) {
+        long leastBytes = (long) settings.terms() * settings.segmentBytes() + LEAST_HEAP_BYTES;
+        long wantedBytes = leastBytes + BUSY_BYTES;
+        String seen = Quantities.roughBytes(limitBytes) + "; a busy node needs " + Quantities.roughBytes(wantedBytes);
+        String remedy = "raise the memory or the container's limit, or lower terms";
+        return limitBytes >= wantedBytes
+                ? Diagnosis.ok("memory", seen)
+                : limitBytes >= leastBytes
+                        ? Diagnosis.warn("memory", seen, remedy)
+                        : Diagnosis.fail("memory", seen, remedy);
+    }
+
     static Diagnosis cipher() {
         return Libcrypto.versionInUse()
                 .map(version -> Diagnosis.ok("cipher", "AES-GCM from " + version))
@@ -99,11 +118,12 @@ record Checkup(Settings settings, Path folder) {
     }
 
     /** A running node's own region counts as used, so {@code heldBytes} adds it back. */
-    Diagnosis sharedMemory(long heldBytes) {
+    Diagnosis sharedMemory(long heldBytes, boolean hasOwnFolder) {
         String check = "shared memory";
         long neededBytes = (long) settings.terms() * settings.segmentBytes();
         try {
-            FileStore store = fileSystemOf(Path.of(settings.sharedMemory()).toAbsolutePath());
+            Path parent = Path.of(settings.sharedMemory()).toAbsolutePath();
+            FileStore store = fileSystemOf(parent);
             long freeBytes = store.getUsableSpace() + heldBytes;
             String seen = "%s for Kestrel in %s; a node or relay needs %s"
                     .formatted(
@@ -115,6 +135,12 @@ record Checkup(Settings settings, Path folder) {
                         check,
                         seen,
                         "enlarge it (mount -o remount,size=..., or a container's --shm-size), or lower terms");
+            }
+            if (!hasOwnFolder && !Files.isWritable(nearestFolder(parent))) {
+                return Diagnosis.fail(
+                        check,
+                        "this user may not write in " + nearestFolder(parent),
+                        "give it to this user, as a container's volume is made for root, or set another shared_memory");
             }
             return HostMemory.isInMemory(store)
                     ? Diagnosis.ok(check, seen)

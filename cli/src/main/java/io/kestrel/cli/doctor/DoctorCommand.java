@@ -2,6 +2,7 @@ package io.kestrel.cli.doctor;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.management.OperatingSystemMXBean;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.ColdStores;
 import io.kestrel.cli.cluster.Diagnosis;
@@ -11,6 +12,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
 import io.kestrel.client.os.Hosts;
 import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,15 +57,18 @@ public final class DoctorCommand implements Runnable {
                 .orElseGet(() -> Settings.defaults(Runtime.getRuntime().availableProcessors()));
         Checkup checkup = new Checkup(
                 settings, Checkup.nearestFolder(data.toAbsolutePath().normalize()));
+        Optional<Path> ownFolder = cluster.map(Hosts::sharedMemoryFolder);
         List<Diagnosis> diagnoses = new ArrayList<>(List.of(
                 checkup.sync(),
                 checkup.socketBuffers(),
                 new NeighbourCheck(Checkup.PROC).diagnosis(),
                 checkup.cores(),
+                checkup.memory(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                        .getTotalMemorySize()),
                 Checkup.cipher(),
-                checkup.sharedMemory(cluster.map(Hosts::sharedMemoryFolder)
-                        .map(DoctorCommand::fileBytes)
-                        .orElse(0L)),
+                checkup.sharedMemory(
+                        ownFolder.map(DoctorCommand::fileBytes).orElse(0L),
+                        ownFolder.filter(Files::isWritable).isPresent()),
                 checkup.freeSpace(fileBytes(data))));
         if (settings.cold().exists()) {
             diagnoses.add(ColdStores.compression());

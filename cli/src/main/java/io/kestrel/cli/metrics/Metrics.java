@@ -47,6 +47,8 @@ public final class Metrics {
             Counter.NODE_VERSION,
             Counter.UNPROVEN_BYTES,
             Counter.RETENTION_NS,
+            Counter.CLIENT_IDS,
+            Counter.CLIENT_IDS_LEFT,
             Counter.VOTERS,
             Counter.VOTERS_LEAVING,
             Counter.STANDBYS,

@@ -21,6 +21,7 @@ import io.kestrel.cli.process.Termination;
 import io.kestrel.cli.process.UsageException;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.ClusterFile;
+import io.kestrel.client.os.HostNames;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.MemberChange;
@@ -213,16 +214,20 @@ public final class NodeCommand implements Runnable {
     @Mixin
     Output output;
 
+    private AddressWatch addressWatch;
+
     @Override
     public void run() {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
         mode = isFromBackup ? mode.fromBackup() : wasMoved ? mode.moved() : mode;
         mode = allowsUnencrypted ? mode.allowingUnencrypted() : mode;
         mode = (trustUnsigned ? mode.trustingUnsigned() : mode).withVoters(voters);
-        Cluster cluster = ClusterFile.forNode(clusterWithThisNode(), id);
-        AddressCheck.onThisHost(cluster.nodes())
-                .ofNode(id, cluster.peerAddress(id))
-                .require();
+        Cluster listed = clusterWithThisNode();
+        Cluster cluster = ClusterFile.forNode(listed, id);
+        AddressCheck addresses = AddressCheck.onThisHost(cluster.nodes());
+        addresses.ofNode(id, cluster.peerAddress(id)).require();
+        addressWatch = new AddressWatch(
+                cluster.peerAddress(id), () -> HostNames.SYSTEM.current(listed.peerAddress(id)), addresses.isOwn());
         Key key = options.nodeKey(keyFile);
         if (!isFreshlyFormatted()) {
             UpgradeCheck.requireJoinable(cluster, key);
@@ -296,7 +301,7 @@ public final class NodeCommand implements Runnable {
                 awaitCatchUp(node, cluster, end);
                 Shortage.runWithoutWaiting(() -> Rehearsal.run(cluster, id, end::isDone));
             }
-            end.join();
+            addressWatch.watchUntil(end);
             OrderlyStop.handOver(node, id);
             if (stop.isDone()) {
                 OrderlyStop.flushToColdTier(node, id);

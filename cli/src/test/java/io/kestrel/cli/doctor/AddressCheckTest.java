@@ -31,6 +31,14 @@ class AddressCheckTest {
     }
 
     @Test
+    void nodesWhoseNamesShareAnAddressAreWarnedOfAndMayStart() {
+        assertThat(check(OWN, "10.0.0.2", OWN).ofNode(0)).satisfies(diagnosis -> {
+            assertThat(diagnosis.level()).isEqualTo(Level.WARN);
+            assertThat(diagnosis.seen()).contains("nodes 0 and 2 would share ports");
+        });
+    }
+
+    @Test
     void multicastAndBroadcastAddressesAreRefused() {
         assertThat(Stream.of(0, 1, 2))
                 .map(id -> check(OWN, "239.1.1.1", "255.255.255.255").ofNode(id).level())

@@ -82,8 +82,12 @@ public final class ClientTable implements LogState {
 
     /** No ID that has had a message can ever be freed, so a key with a wide range must leave a reserve for the others. */
     public boolean hasRoom(boolean mayUseReserve) {
-        int parts = mayUseReserve ? RESERVE_DIVISOR : RESERVE_DIVISOR - 1;
-        return clients.size() < limits.clients() * parts / RESERVE_DIVISOR;
+        return mayUseReserve ? clients.size() < limits.clients() : idsLeft() > 0;
+    }
+
+    /** How many more IDs a key with a wide range could open. */
+    public int idsLeft() {
+        return Math.max(0, limits.clients() * (RESERVE_DIVISOR - 1) / RESERVE_DIVISOR - clients.size());
     }
 
     /** Whether a revocation that is not yet committed has freed that ID. Until then it must not be opened again. */

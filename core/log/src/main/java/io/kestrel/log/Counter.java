@@ -118,6 +118,8 @@ public enum Counter {
     VOTERS_LEAVING(
             "1 while this node does not know that a voter's removal is committed, so that a unanimous election needs that voter."),
     ROLLBACKS_REPORTED("Clients that told this leader that the stream lacks what they had been told is sequenced."),
+    CLIENT_IDS("Client IDs in the cluster's table. One that has had a message stays for good."),
+    CLIENT_IDS_LEFT("How many more client IDs the table takes from keys of over 256 IDs."),
     ;
 
     private final String help;

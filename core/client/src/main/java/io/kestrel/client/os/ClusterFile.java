@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads and writes {@code cluster.toml}. Whatever is wrong with one is a {@link KestrelException}. */
@@ -53,7 +52,7 @@ public final class ClusterFile {
                     relayEndpoints);
             List<Long> nodes = all.subList(0, nodeEndpoints.size());
             List<Long> relays = all.subList(nodeEndpoints.size() + added.size(), all.size());
-            checkMembers(resolvedWherePossible(nodeEndpoints, nodes), resolvedWherePossible(relayEndpoints, relays));
+            checkMembers(asWritten(nodeEndpoints), asWritten(relayEndpoints));
             Settings settings = SettingsTable.parse(settings(table.path("settings")), defaults());
             List<String> members =
                     table.path("nodes").valueStream().map(JsonNode::asText).toList();
@@ -180,11 +179,15 @@ public final class ClusterFile {
                 .toList();
     }
 
-    private static List<String> resolvedWherePossible(List<Endpoint> endpoints, List<Long> addresses) {
-        return IntStream.range(0, endpoints.size())
-                .mapToObj(i -> Address.isResolved(addresses.get(i))
-                        ? Address.toString(addresses.get(i))
-                        : endpoints.get(i).toString())
+    /**
+     * Only the file's own text can clash. A dead host's name may still have an address that another has been given, and
+     * that must not stop the living.
+     */
+    private static List<String> asWritten(List<Endpoint> endpoints) {
+        return endpoints.stream()
+                .map(endpoint ->
+                        endpoint.host().equals("localhost") ? new Endpoint("127.0.0.1", endpoint.port()) : endpoint)
+                .map(Endpoint::toString)
                 .toList();
     }
 

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +127,14 @@ class ClusterFileTest {
         ClusterFile.write(
                 file(), 1, List.of("localhost:7000", "127.0.0.1:7010", "127.0.0.1:7100"), List.of(), Map.of());
         assertThatThrownBy(() -> ClusterFile.read(file())).hasMessageContaining("would share ports");
+    }
+
+    @Test
+    void nameThatStillHasAnAddressWhichAnotherNodeWasGivenStopsNobody() {
+        ClusterFile.write(file(), 1, List.of("a:7000", "b:7000", "gone:7000"), List.of(), Map.of());
+        HostNames names = new HostNames(name -> name.equals("a") ? 0x0A00_0001 : 0x0A00_0002, Duration.ofHours(1));
+
+        assertThat(ClusterFile.read(file(), names).nodes()).hasSize(3);
     }
 
     @Test

@@ -59,8 +59,15 @@ final class SharedFolder {
             remake(former);
         }
         if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
-            Files.createDirectories(
-                    path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            try {
+                Files.createDirectories(
+                        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            } catch (AccessDeniedException e) {
+                throw new IOException(
+                        "this user may not create " + e.getFile()
+                                + "; give its parent to this user, or set another shared_memory",
+                        e);
+            }
         }
         if (!isTrusted()) {
             throw new IOException(path + " is open to other users or belongs to one; remove it, or have its owner share"

@@ -92,8 +92,8 @@ public final class DurabilityMark implements AutoCloseable {
         this.isVolatile = memory.isVolatile();
         if (!isVolatile) {
             LOG.warn(
-                    "shared_memory is on a disk, which could be restored, so each restart of this node counts as a reboot;"
-                            + " set it to a tmpfs, such as /dev/shm");
+                    "shared_memory is no tmpfs in which this user may write, so each restart of this node counts as a reboot;"
+                            + " set it to one, such as /dev/shm");
         }
     }
 

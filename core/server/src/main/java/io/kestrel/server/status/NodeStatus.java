@@ -63,6 +63,10 @@ public final class NodeStatus {
 
         node.counters()
                 .set(Counter.CLUSTER_VERSION, replica.replicatedState.version().inForce());
+        node.counters()
+                .set(Counter.CLIENT_IDS, replica.replicatedState.clients().size());
+        node.counters()
+                .set(Counter.CLIENT_IDS_LEFT, replica.replicatedState.clients().idsLeft());
         node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.voter().vouching() == Vouching.NONE ? 0 : 1);
         node.counters()
                 .set(Counter.CUT_OFF_BYTES, Math.max(0, replica.logBreak().statedCommit() - replica.durable()));
