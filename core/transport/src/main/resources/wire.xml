@@ -180,7 +180,7 @@
     <field name="window" id="3" type="int32" description="In positions; but for a filtered flow of version 9, in bytes of runs"/>
     <field name="flow" id="4" type="int32"/>
     <field name="wantsOffer" id="5" type="int8"/>
-    <field name="borrows" id="6" type="int8"/>
+    <field name="borrows" id="6" type="int8" description="Only a reader of version 8 sets it, and it is ignored"/>
     <field name="history" id="7" type="int64"/>
     <field name="timeNs" id="8" type="int64"/>
     <field name="wasAway" id="9" type="int8" description="What this acknowledges may have waited for the reader, so it times no round trip"/>
@@ -235,14 +235,14 @@
     <field name="session" id="1" type="int64"/>
     <field name="keyId" id="2" type="int64" description="The key under which the relay has lately heard a beacon, or 0"/>
   </sbe:message>
-  <sbe:message name="Loan" id="25" description="A Supply from the archive whose bytes are in shared memory">
+  <sbe:message name="SeatRequest" id="100" sinceVersion="9" description="From a late reader on the feed's host, which would share a sweep">
     <field name="session" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>
-    <field name="stamp" id="3" type="int64"/>
-    <field name="flow" id="4" type="int32"/>
-    <field name="slot" id="5" type="int32"/>
-    <field name="length" id="6" type="int32"/>
-    <field name="committedNs" id="7" type="int64"/>
+    <field name="history" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Seat" id="101" sinceVersion="9">
+    <field name="session" id="1" type="int64"/>
+    <field name="sweep" id="2" type="int32" description="The sweep that has the position or will soon bring it; -1 if there is none"/>
   </sbe:message>
   <sbe:message name="ReaderFilter" id="26" description="Followed by up to 30 ranges, each a first and a last number of 8 bytes: a part of the list of topics, client IDs and the key's topics">
     <field name="session" id="1" type="int64"/>

@@ -79,7 +79,6 @@ final class Nagger implements Socket.Listener, AutoCloseable {
 
     private void nag() {
         wire.begin(demand)
-                .borrows(Wire.flag(false))
                 .session(session.id())
                 .received(position)
                 .window(WINDOW_BYTES)

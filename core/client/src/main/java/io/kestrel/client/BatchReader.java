@@ -41,6 +41,9 @@ final class BatchReader {
     /** A batch has been read, so the starting place is fixed. */
     private boolean hasBegun;
 
+    /** What a sweep held there did not verify, so the reader must get past that by itself. */
+    private long sweepFailedAt = -1;
+
     private long pollTickNs;
     private long busyNs;
 
@@ -111,7 +114,7 @@ final class BatchReader {
             return 0;
         }
         while (chain.position() < commit && mayGoOnFrom(start)) {
-            if (!copyAndDeliver(handler, commit)) {
+            if (!copyAndDeliver(handler, terms, commit)) {
                 boolean lapped = terms.hasLapped(chain.position());
                 if (!lapped) {
                     local.distrust(chain.position());
@@ -143,6 +146,14 @@ final class BatchReader {
         long start = chain.position();
         upstream.setReadPosition(start);
         upstream.setAwaitsLevel(!cursor.isLive());
+        TermBuffers sweep = upstream.ride(ring, start, !cursor.isLive() && start > sweepFailedAt, nowNs);
+        if (sweep != null) {
+            int work = pollSweep(handler, sweep);
+            if (!cursor.isClosed()) {
+                upstream.poll(0, nowNs);
+            }
+            return work;
+        }
         int work = upstream.poll(start + ring.capacity(), nowNs);
         int datagrams = work;
         ExtractReceiver extracts = upstream.extracts();
@@ -207,6 +218,21 @@ final class BatchReader {
         return work;
     }
 
+    /** A reader that the sweep has lapped, or has yet to reach, waits. */
+    private int pollSweep(Handler handler, TermBuffers sweep) {
+        long start = chain.position();
+        long restarts = sweep.restarts();
+        for (long end = sweep.commit(); chain.position() < end && mayGoOnFrom(start); ) {
+            long at = chain.position();
+            if (!copyAndDeliver(handler, sweep, end)) {
+                boolean isStillThere = at >= sweep.floor() && at < sweep.commit() && sweep.restarts() == restarts;
+                sweepFailedAt = isStillThere ? at : sweepFailedAt;
+                break;
+            }
+        }
+        return chain.position() > start ? 1 : 0;
+    }
+
     /**
      * Moves past the next batch, if the source has sent it, and then past what the source has left out. An extract does not say how
      * many messages follow the last wanted one of its batch, so only then is the count known. A poll must not end between the two.
@@ -253,8 +279,8 @@ final class BatchReader {
     }
 
     /** Returns false if the next batch could not be copied whole and sound. */
-    private boolean copyAndDeliver(Handler handler, long commit) {
-        int bytes = local.copyNext(chain, commit);
+    private boolean copyAndDeliver(Handler handler, TermBuffers terms, long end) {
+        int bytes = local.copyNext(terms, chain, end);
         if (bytes == 0) {
             return false;
         }

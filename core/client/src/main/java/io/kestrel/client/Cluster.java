@@ -194,9 +194,9 @@ public record Cluster(
         return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".readers";
     }
 
-    /** The name of the region in which the feed with that address lends out strides. */
-    public static String loansName(long feedAddress) {
-        return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".loans";
+    /** The name of the region that holds that sweep of the source with that feed address. */
+    public static String sweepName(long feedAddress, int sweep) {
+        return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".sweep-" + sweep;
     }
 
     /** The name of the inbox in which the lane with that address takes publishers' pipes. */

@@ -1,7 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.client.feed.LocalStream;
-import io.kestrel.client.feed.SharedReplayReader;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.subscribe.FeedChoice;
@@ -89,13 +88,9 @@ final class SubscriberSources implements AutoCloseable {
                 feeds().asked(),
                 feeds().wantsRelay(),
                 options.needsFirstFeed(),
-                via == Via.UDP ? null : new SharedReplayReader(host, geometry));
+                this::mapped);
         this.local = new LocalStream(
-                host,
-                () -> via == Via.UDP ? List.of() : feeds().mapped(),
-                geometry,
-                standstillNs,
-                key.grant().keyId());
+                host, this::mapped, geometry, standstillNs, key.grant().keyId());
         this.ring = ring;
         this.chain = chain;
         this.cursor = cursor;
@@ -237,6 +232,10 @@ final class SubscriberSources implements AutoCloseable {
             upstream.close();
             upstream = null;
         }
+    }
+
+    private List<Long> mapped() {
+        return via == Via.UDP ? List.of() : feeds().mapped();
     }
 
     private FeedChoice feeds() {

@@ -5,7 +5,7 @@ public enum Via {
     /** Shared memory when it is on this host, and UDP otherwise. */
     AUTO,
     /**
-     * Shared memory only: a publisher without it fails, and so does a live start. A subscriber's replay is lent to it there too if its source is on
+     * Shared memory only: a publisher without it fails, and so does a live start. A subscriber's replay comes through it too if a node or relay is on
      * this host, and otherwise comes over UDP. So does all that follows, until a source on this host has what comes next: {@link Subscriber#via} tells.
      */
     SHM,

@@ -120,6 +120,7 @@ public enum Counter {
     ROLLBACKS_REPORTED("Clients that told this leader that the stream lacks what they had been told is sequenced."),
     CLIENT_IDS("Client IDs in the cluster's table. One that has had a message stays for good."),
     CLIENT_IDS_LEFT("How many more client IDs the table takes from keys of over 256 IDs."),
+    SWEPT_BYTES("Bytes that sweeps have fetched for late readers, each counted once however many share it."),
     ;
 
     private final String help;

@@ -21,6 +21,7 @@ public final class TermBuffers {
     private static final int CONFIRMED_TIME = 400;
     private static final int CONFIRMED_END = 408;
     private static final int PULSE_DUE = 416;
+    private static final int RESTARTS = 424;
     private static final int STREAM_ID = 504;
     private static final int HISTORY_ID = 512;
     private static final int HISTORY = 520;
@@ -95,6 +96,15 @@ public final class TermBuffers {
     public boolean hasLapped(long position) {
         long floor = floor();
         return position < floor && floor != GIVEN_UP;
+    }
+
+    public boolean isGivenUp() {
+        return floor() == GIVEN_UP;
+    }
+
+    /** The floor goes back only with a {@link #restartAt}. So a reader that reads this before the commit and after its copy knows that it has not. */
+    public long restarts() {
+        return header.getLongVolatile(RESTARTS);
     }
 
     /** Everything before this may be delivered. */
@@ -202,6 +212,7 @@ public final class TermBuffers {
         forgetConfirmation();
         header.putLongVolatile(COMMIT, 0);
         header.putLongVolatile(FLOOR, position);
+        header.putLongVolatile(RESTARTS, restarts() + 1);
         VarHandle.storeStoreFence();
     }
 

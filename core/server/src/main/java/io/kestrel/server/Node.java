@@ -45,6 +45,8 @@ import io.kestrel.server.ownership.StoreRecord;
 import io.kestrel.server.peer.PeerChallenges;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.replay.ArchiveSupply;
+import io.kestrel.server.replay.Sweeper;
 import io.kestrel.server.replica.ClockFile;
 import io.kestrel.server.replica.CommitRecorder;
 import io.kestrel.server.replica.DiskWriterWorker;
@@ -278,6 +280,17 @@ public final class Node implements AutoCloseable {
         for (int i = 0; i < DiskScheduler.MAX_READS; i++) {
             workers.add(archive.addThread(resources.network()));
         }
+        Network sweepNetwork = resources.network();
+        Sweeper sweeper = new Sweeper(
+                host,
+                sweepNetwork,
+                node.geometry(),
+                feedAddresses.getFirst(),
+                terms,
+                counters,
+                (ring, start) -> new ArchiveSupply(archive, sweepNetwork, terms, ring, start));
+        resources.add(sweeper::close);
+        archive.shareReplaysThrough(sweeper);
         readers = new ReaderCensus(host, storage.stream);
         Feed.Station station = new Feed.Station(
                 node.key(),
@@ -297,7 +310,6 @@ public final class Node implements AutoCloseable {
         Feed[] feeds = feedSockets.entrySet().stream()
                 .map(bound -> new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters))
                 .toArray(Feed[]::new);
-        Arrays.stream(feeds).forEach(feed -> resources.add(feed::close));
 
         Network writerNetwork = resources.network();
         Network tailNetwork = resources.network();
@@ -363,6 +375,7 @@ public final class Node implements AutoCloseable {
                 archiveServices.digester,
                 archiveServices.storedRanges,
                 nodeStatus::leader));
+        workers.add(sweeper);
     }
 
     private Retention addHousekeeping(

@@ -8,18 +8,14 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.log.Memory;
-import io.kestrel.log.SharedReplayBuffer;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
-import io.kestrel.transport.Wire;
-import io.kestrel.transport.wire.LoanDecoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** What a subscriber may do about a stall. All times are virtual. */
@@ -95,7 +91,7 @@ class FanOutTest {
     }
 
     @Test
-    void replayOnANodesHostIsLentThroughSharedMemory() {
+    void replayOnANodesHostComesThroughSharedMemory() {
         sender.publish(16 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
         AtomicLong datagramBytes = new AtomicLong();
         long feed = rig.cluster.feedAddress(rig.follower());
@@ -109,28 +105,21 @@ class FanOutTest {
     }
 
     @Test
-    void replayThatComesTooLateForItsLoansGetsTheBytesInstead() {
+    void replayWhoseSweepIsDamagedGetsTheBytesOverUdp() {
         sender.publish(32 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
-        Memory memory = rig.hosts.get(rig.follower()).start("evictor").host().memory();
-        String name = Cluster.loansName(rig.cluster.feedAddress(rig.follower()));
-        LoanDecoder loan = new LoanDecoder();
-        Wire wire = new Wire(rig.cluster.settings().datagramBytes());
-        AtomicLong spoiled = new AtomicLong();
-        rig.tap(datagram -> {
-            int type = wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length);
-            if (type == LoanDecoder.TEMPLATE_ID && wire.read(loan)) {
-                SharedReplayBuffer replayBuffer = new SharedReplayBuffer(
-                        memory.open(name, true).buffer(), rig.cluster.settings().geometry());
-                replayBuffer.restamp(loan.slot(), loan.stamp() - 1);
-                spoiled.incrementAndGet();
-            }
-        });
-
+        Memory memory = rig.hosts.get(rig.follower()).start("scribbler").host().memory();
+        String name = Cluster.sweepName(rig.cluster.feedAddress(rig.follower()), 0);
         replayBesideAFollower();
+        rig.await("a sweep has begun", () -> memory.exists(name));
+        TermBuffers sweep = TermBuffers.attach(memory.open(name, true).buffer());
+        rig.await(
+                "the sweep is a stride ahead",
+                () -> !delivered.isEmpty() && sweep.commit() > delivered.getLast() + Rig.SEGMENT_BYTES / 4);
+
+        sweep.ring().putLong(sweep.commit() - Long.BYTES, ~sweep.ring().getLong(sweep.commit() - Long.BYTES));
 
         rig.await("all are delivered", () -> delivered.size() >= sender.positions.size());
         assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
-        assertThat(spoiled.get()).isBetween(1L, 8L);
     }
 
     private void replayBesideAFollower() {

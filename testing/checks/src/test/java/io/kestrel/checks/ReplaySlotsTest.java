@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
-import io.kestrel.log.SharedReplayBuffer;
+import io.kestrel.server.replay.StrideCache;
 import io.kestrel.sim.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** More replays than a feed has slots, each in a stride of its own, over a full link. All times are virtual. */
 class ReplaySlotsTest {
-    private static final int REPLAYS = 2 * SharedReplayBuffer.SLOTS;
+    private static final int REPLAYS = 2 * StrideCache.SLOTS;
     private static final int STRIDE_BYTES = 1 << 20;
     private static final int MESSAGES_PER_STRIDE = STRIDE_BYTES / Sender.PAYLOAD_BYTES;
 

@@ -38,8 +38,7 @@ class RestartedRelayTest {
     private final List<Program> programs = new ArrayList<>();
     private final List<Subscriber> subscribers = new ArrayList<>();
 
-    @OnManySeeds(seeds = 4, fastOn = 4, expectsSlow = true)
-    @KnownIssue("slow-18")
+    @OnManySeeds(seeds = 4, fastOn = 4)
     @Test
     void subscribersReturnToTheirRestartedRelayOverANarrowLink() {
         rig.hosts.forEach(node -> rig.fabric.throttle(node, host, PATH_BYTES_PER_SECOND, QUEUE_BYTES));
@@ -53,8 +52,7 @@ class RestartedRelayTest {
         requireAllReturnAfterARestart();
     }
 
-    @OnManySeeds(seeds = 4, fastOn = 4, expectsSlow = true)
-    @KnownIssue("slow-18")
+    @OnManySeeds(seeds = 4, fastOn = 4)
     @Test
     void lappedSubscribersReturnToTheirRelayOverANarrowLink() {
         rig.hosts.forEach(node -> rig.fabric.throttle(node, host, PATH_BYTES_PER_SECOND, QUEUE_BYTES));

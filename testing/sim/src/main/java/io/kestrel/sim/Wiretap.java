@@ -9,7 +9,6 @@ import io.kestrel.transport.wire.CanvassDecoder;
 import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
-import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
@@ -122,7 +121,7 @@ final class Wiretap {
             return;
         }
         switch (type) {
-            case SupplyDecoder.TEMPLATE_ID, LoanDecoder.TEMPLATE_ID -> sender.standing.onServed("part of the stream");
+            case SupplyDecoder.TEMPLATE_ID -> sender.standing.onServed("part of the stream");
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(sender, venue.memberAt(datagram.to()));
             case ReportDecoder.TEMPLATE_ID -> onReport(sender);
             case VoteDecoder.TEMPLATE_ID -> onVote(sender, venue.memberAt(datagram.to()));

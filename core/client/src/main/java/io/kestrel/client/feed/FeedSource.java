@@ -109,6 +109,9 @@ final class FeedSource {
     /** It is a standby that the reader has not asked for. It may be far away, so it is used only while no voter will do. */
     boolean isLastResort;
 
+    /** A late reader has found its shared memory on this host, and may ride its sweeps. */
+    boolean isLocal;
+
     /** Since when its answer has been late; {@link Long#MAX_VALUE} unless it is. */
     long overdueSinceNs = Long.MAX_VALUE;
 

@@ -7,7 +7,6 @@ import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.SessionKey;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractDecoder;
-import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 
 /**
@@ -22,9 +21,7 @@ final class FlowReceiver {
     ExtractReceiver extracts;
 
     private final Wire wire;
-    private final SharedReplayReader replayReader;
     private final SupplyDecoder supply = new SupplyDecoder();
-    private final LoanDecoder loan = new LoanDecoder();
 
     /** Null until a busy relay has sent such a tag. */
     private DigestTag digestTag;
@@ -44,10 +41,8 @@ final class FlowReceiver {
     /** Whether the source is at the end of a long path, and has been told so. */
     boolean isFar;
 
-    /** {@code replayReader} is null unless the reader may use shared memory. */
-    FlowReceiver(Wire wire, SharedReplayReader replayReader) {
+    FlowReceiver(Wire wire) {
         this.wire = wire;
-        this.replayReader = replayReader;
     }
 
     void start(Ring into, long position) {
@@ -140,21 +135,6 @@ final class FlowReceiver {
             noteCommit(end, source.clock.toLocalNs(extract.committedNs()));
             onSupplied(source, extract.fromArchive() != 0 ? end : 0, nowNs);
         }
-    }
-
-    /** Returns false if the loan could not be read, so that the flow must be renewed. */
-    boolean onLoan(FeedSource source, long nowNs) {
-        if (isOn() && replayReader != null && wire.read(loan) && loan.flow() == id) {
-            long sound = window.received();
-            if (replayReader.take(loan, window, ring, limit, nowNs)) {
-                recordCommit(loan.position() + loan.length(), source.clock.toLocalNs(loan.committedNs()));
-                onSupplied(source, loan.position() + loan.length(), nowNs);
-            } else {
-                window.restartAt(sound);
-                return false;
-            }
-        }
-        return true;
     }
 
     /** Must follow each batch of datagrams, before the owner reads their bytes. */

@@ -94,7 +94,11 @@ public final class LocalStream implements AutoCloseable {
     }
 
     public boolean isOfOwnHistory() {
-        return terms.historyId() == history && isOfOwnStream();
+        return isOfOwnHistory(terms);
+    }
+
+    private boolean isOfOwnHistory(TermBuffers buffers) {
+        return buffers.historyId() == history && !StreamId.differ(buffers.streamId(), streamId);
     }
 
     private boolean isOfOwnStream() {
@@ -131,18 +135,21 @@ public final class LocalStream implements AutoCloseable {
     }
 
     /**
-     * Copies from the chain's position, and moves the chain past the sound batches that {@link #copy} then starts with.
+     * Copies from the chain's position in those buffers, which may be a sweep's, and moves the chain past the sound batches that {@link #copy} then starts with.
      * Returns their length, which is 0 if the first could not be copied whole and sound.
      */
-    public int copyNext(Chain chain, long commit) {
+    public int copyNext(TermBuffers from, Chain chain, long end) {
         long start = chain.position();
-        long available = Math.min(commit, geometry.strideEnd(start)) - start;
+        long restarts = from.restarts();
+        long available = Math.min(Math.min(end, from.commit()), geometry.strideEnd(start)) - start;
         for (int copied = 0; copied < available; ) {
             int bytes = (int) Math.min(available - copied, Math.max(COPY_BYTES, copied));
             if (copied + bytes > copy.capacity()) {
                 copy.wrap(Arrays.copyOf(copy.byteArray(), 2 * copied));
             }
-            boolean intact = terms.copy(start + copied, copy, copied, bytes) && isOfOwnHistory();
+            boolean intact = from.copy(start + copied, copy, copied, bytes)
+                    && isOfOwnHistory(from)
+                    && from.restarts() == restarts;
             copied += bytes;
             // If the batches fail together, the first may still be sound.
             if (!intact

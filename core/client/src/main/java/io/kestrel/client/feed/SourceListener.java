@@ -15,10 +15,10 @@ import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.transport.wire.FilterWantedDecoder;
 import io.kestrel.transport.wire.FoundDecoder;
 import io.kestrel.transport.wire.GroupInvitationDecoder;
-import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.MembersDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
 import io.kestrel.transport.wire.ReferralDecoder;
+import io.kestrel.transport.wire.SeatDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 import io.kestrel.transport.wire.TicketDecoder;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +38,7 @@ final class SourceListener implements Socket.Listener {
     private final int segmentBytes;
     private final SourceMonitor monitor;
     private final MulticastReceiver multicast;
+    private final SweepRider rider;
     private final Wire wire;
     private final Socket socket;
     private final SourceSelector sourceSelector;
@@ -59,13 +60,17 @@ final class SourceListener implements Socket.Listener {
     /** The reader's ID if it is a relay, and otherwise 0. */
     int ownRelay;
 
+    boolean takesInvitations = true;
+
     SourceListener(
             Host host,
             Grant grant,
             RandomGenerator random,
             int segmentBytes,
             SourceMonitor monitor,
-            MulticastReceiver multicast) {
+            MulticastReceiver multicast,
+            SweepRider rider) {
+        this.rider = rider;
         this.random = random;
         this.segmentBytes = segmentBytes;
         this.monitor = monitor;
@@ -125,7 +130,7 @@ final class SourceListener implements Socket.Listener {
         } else if (source.session != null && flow.isAuthentic(type, offset, source.session.key())) {
             switch (type) {
                 case SupplyDecoder.TEMPLATE_ID -> onSupply(source);
-                case LoanDecoder.TEMPLATE_ID -> onLoan(source);
+                case SeatDecoder.TEMPLATE_ID -> rider.onSeat(source);
                 case ExtractDecoder.TEMPLATE_ID -> onExtract(source);
                 case FilterWantedDecoder.TEMPLATE_ID -> onFilterWanted(source);
                 case OfferDecoder.TEMPLATE_ID -> onOffer(source);
@@ -184,14 +189,8 @@ final class SourceListener implements Socket.Listener {
     }
 
     private void onInvitation(FeedSource source) {
-        if (maySupply(source)) {
+        if (takesInvitations && maySupply(source)) {
             multicast.onInvitation(source, nowNs);
-        }
-    }
-
-    private void onLoan(FeedSource source) {
-        if (maySupply(source) && !flow.onLoan(source, nowNs)) {
-            monitor.newFlow();
         }
     }
 

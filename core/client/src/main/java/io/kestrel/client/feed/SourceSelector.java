@@ -179,7 +179,7 @@ final class SourceSelector {
         if (fitness.compareTo(ideal) < 0 && !(justStarted && fitness == Fitness.SILENT)) {
             return fitness.compareTo(Fitness.USEFUL) < 0 ? urgentGapNs : GAP_NS;
         }
-        return other == sources[0] && ideal == Fitness.RELAY && other.mayBeRelay() ? GAP_NS : -1;
+        return other.isLocal || (other == sources[0] && ideal == Fitness.RELAY && other.mayBeRelay()) ? GAP_NS : -1;
     }
 
     /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. */
@@ -395,7 +395,7 @@ final class SourceSelector {
         return nowNs - source.heardNs < 2 * GAP_NS;
     }
 
-    private Fitness fitness(FeedSource source) {
+    Fitness fitness(FeedSource source) {
         return source.fitness(needed, source == active, SILENCE_NS + 2 * spreadNs, nowNs);
     }
 }

@@ -28,7 +28,6 @@ final class StatusSender {
     private final FlowReceiver flow;
     private final ReceiveWindow receiveWindow;
     private final StreamFilter filter;
-    private final SharedReplayReader replayReader;
     private final DemandEncoder demand = new DemandEncoder();
 
     /** How far the reader has handled the stream, or negative if its source is not to be told. */
@@ -56,21 +55,13 @@ final class StatusSender {
     private boolean wasAway;
     private boolean isDrained;
 
-    /** {@code replayReader} may be null. */
-    StatusSender(
-            Host host,
-            Wire wire,
-            Socket socket,
-            FlowReceiver flow,
-            StreamFilter filter,
-            SharedReplayReader replayReader) {
+    StatusSender(Host host, Wire wire, Socket socket, FlowReceiver flow, StreamFilter filter) {
         this.host = host;
         this.wire = wire;
         this.socket = socket;
         this.flow = flow;
         this.receiveWindow = flow.window;
         this.filter = filter;
-        this.replayReader = replayReader;
     }
 
     /** Every demand repeats the last proof of a commit, so that nodes whose volumes were rolled back learn what they lack. */
@@ -123,8 +114,7 @@ final class StatusSender {
                 .isFiltered(Wire.flag(readerFilter != null))
                 .received(receiveWindow.received())
                 .reportsPosition(Wire.flag(readPosition >= 0))
-                .window(flow.roomBytes())
-                .borrows(Wire.flag(replayReader != null && replayReader.borrowsFrom(active, nowNs)));
+                .window(flow.roomBytes());
         receiveWindow.writeGaps(wire, nowNs);
         toldProgress = flow.progress();
         toldLimit = toldProgress + flow.roomBytes();
@@ -144,8 +134,7 @@ final class StatusSender {
         begin(source, true, nowNs)
                 .reportsPosition(Wire.flag(isActive && readPosition >= 0))
                 .received(-1)
-                .window(0)
-                .borrows(Wire.flag(false));
+                .window(0);
         source.session.send(wire, socket);
     }
 

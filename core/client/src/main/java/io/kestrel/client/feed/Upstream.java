@@ -10,6 +10,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.log.StreamId;
+import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
@@ -22,6 +23,7 @@ import io.kestrel.transport.Wire;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -46,15 +48,14 @@ public final class Upstream implements AutoCloseable {
     private final StatusSender statusSender;
     private final SeekRequest seekRequest = new SeekRequest();
 
-    /** Null unless it may read shared memory. */
-    private final SharedReplayReader replayReader;
+    private final SweepRider rider;
 
     /** Tries the addresses in order of preference. With {@code wantsRelay}, it keeps looking for one, and goes back to the first. */
     public Upstream(Host host, Network network, Settings settings, Key key, List<Long> addresses, boolean wantsRelay) {
-        this(host, network, settings, key, addresses, wantsRelay, false, null);
+        this(host, network, settings, key, addresses, wantsRelay, false, List::of);
     }
 
-    /** With a {@code replayReader}, replays are lent through shared memory whenever the source is on this host. */
+    /** @param sweepers the feeds whose sweeps it may {@link #ride}, if they are on this host */
     public Upstream(
             Host host,
             Network network,
@@ -63,7 +64,7 @@ public final class Upstream implements AutoCloseable {
             List<Long> addresses,
             boolean wantsRelay,
             boolean needsFirst,
-            SharedReplayReader replayReader) {
+            Supplier<List<Long>> sweepers) {
         this.random = new SplittableRandom(host.random().nextLong());
         this.network = network;
         this.socket = network.open(0);
@@ -72,14 +73,15 @@ public final class Upstream implements AutoCloseable {
         FeedSource[] sources = addresses.stream().map(sourceOpener::apply).toArray(FeedSource[]::new);
         this.sourceSelector = new SourceSelector(
                 sources, wantsRelay, needsFirst, key.grant().role() != Grant.Role.NODE, new LagDetector(random));
-        this.replayReader = replayReader;
         this.filter = new StreamFilter(sourceSelector, key.grant().role() == Grant.Role.ADMIN);
-        this.flow = new FlowReceiver(wire, replayReader);
+        this.flow = new FlowReceiver(wire);
         this.multicast = new MulticastReceiver(network, wire, socket, key, flow);
-        this.statusSender = new StatusSender(host, wire, socket, flow, filter, replayReader);
+        this.statusSender = new StatusSender(host, wire, socket, flow, filter);
         this.monitor = new SourceMonitor(
                 key.grant(), random, wire, socket, sourceSelector, filter, flow, seekRequest, statusSender);
-        this.listener = new SourceListener(host, key.grant(), random, settings.segmentBytes(), monitor, multicast);
+        this.rider = new SweepRider(host, sweepers, monitor, sourceOpener);
+        this.listener =
+                new SourceListener(host, key.grant(), random, settings.segmentBytes(), monitor, multicast, rider);
         this.diagnosis = new SourceDiagnosis(monitor, sourceSelector, settings.segmentBytes());
     }
 
@@ -140,6 +142,11 @@ public final class Upstream implements AutoCloseable {
     /** Tells the sources where this relay listens, so that an operator can find its readers. */
     public void markAsRelayAt(long listenAddress) {
         statusSender.relayAddress = Address.of(Address.ip(listenAddress), Address.port(listenAddress));
+    }
+
+    /** For a relay's sweep, which needs none of what a node multicasts. */
+    public void markAsSweep() {
+        listener.takesInvitations = false;
     }
 
     /** For a relay: uses no source whose stream comes through the relay with that ID, which is not 0. */
@@ -218,6 +225,25 @@ public final class Upstream implements AutoCloseable {
         filter.isNewReader = false;
         flow.start(into, position);
         monitor.restart(atNs);
+    }
+
+    /**
+     * For a subscriber, before each poll. Returns the ring of a sweep on this host that has that position or will soon bring it, and stops the
+     * flow meanwhile. Otherwise it returns null, and the flow goes on from there.
+     */
+    public TermBuffers ride(Ring into, long position, boolean isLate, long atNs) {
+        monitor.nowNs = atNs;
+        if (!isLate) {
+            rider.close();
+        }
+        TermBuffers sweep = isLate ? rider.poll(position, atNs) : null;
+        if (sweep != null && flow.isOn()) {
+            flow.stop();
+            monitor.restart(atNs);
+        } else if (sweep == null && !flow.isOn()) {
+            follow(into, position, atNs);
+        }
+        return sweep;
     }
 
     /** From now on the present source is told how far the owner has handled the stream, even if no bytes are asked for. */
@@ -358,7 +384,7 @@ public final class Upstream implements AutoCloseable {
 
     /** When to poll again if no datagram comes. */
     public long dueNs() {
-        return monitor.dueNs();
+        return Math.min(monitor.dueNs(), rider.dueNs());
     }
 
     @Override
@@ -366,8 +392,6 @@ public final class Upstream implements AutoCloseable {
         stop();
         multicast.close();
         socket.close();
-        if (replayReader != null) {
-            replayReader.close();
-        }
+        rider.close();
     }
 }

@@ -33,9 +33,10 @@ import io.kestrel.transport.wire.ByeDecoder;
 import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.GroupHeardDecoder;
 import io.kestrel.transport.wire.HelloDecoder;
-import io.kestrel.transport.wire.LoanEncoder;
 import io.kestrel.transport.wire.ReaderFilterDecoder;
 import io.kestrel.transport.wire.ReceiptDecoder;
+import io.kestrel.transport.wire.SeatEncoder;
+import io.kestrel.transport.wire.SeatRequestDecoder;
 import io.kestrel.transport.wire.SeekDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
 import io.kestrel.transport.wire.TicketRequestDecoder;
@@ -104,7 +105,7 @@ public final class Feed implements Worker {
     final SharedKey hintKey;
 
     final SupplyEncoder supply = new SupplyEncoder();
-    final LoanEncoder loan = new LoanEncoder();
+    final SeatEncoder seat = new SeatEncoder();
 
     final NanoClock clock;
     private final NanoClock bootClock;
@@ -117,6 +118,7 @@ public final class Feed implements Worker {
 
     private final Socket.Listener receiver = this::onDatagram;
     private final DemandDecoder demand = new DemandDecoder();
+    private final SeatRequestDecoder seatRequest = new SeatRequestDecoder();
 
     /** Null unless this is one of a relay's several feeds. It is set before their threads start. */
     FeedBalancer balancer;
@@ -151,7 +153,7 @@ public final class Feed implements Worker {
         wire.begin(supply);
         this.supplyBytes = wire.room();
         this.reader = new StreamReader(terms, station.strideSource, settings.geometry());
-        this.strides = new StrideCache(host, archive, network, terms, settings.geometry(), socket.address());
+        this.strides = new StrideCache(host, archive, network, terms, settings.geometry());
         this.indexes = new StrideIndexes(host.memory(), settings.geometry(), terms);
         this.repairs = new TokenBucket(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.feedGroup = station.feedGroup;
@@ -190,11 +192,6 @@ public final class Feed implements Worker {
         if (subscriberSessions.isPrompt()) {
             network.wake();
         }
-    }
-
-    /** After its thread and the readers' have stopped. */
-    public void close() {
-        strides.close();
     }
 
     @Override
@@ -311,6 +308,10 @@ public final class Feed implements Worker {
             subscriberSession.onDemand(demand, nowNs);
             subscriberSessions.onDemand(subscriberSession);
             offers.onDemand(subscriberSession, demand);
+            return true;
+        }
+        if (type == SeatRequestDecoder.TEMPLATE_ID && wire.read(seatRequest)) {
+            subscriberSession.sender.onSeatRequest(seatRequest, nowNs);
             return true;
         }
         if (type == ReaderFilterDecoder.TEMPLATE_ID) {

@@ -11,9 +11,10 @@ import io.kestrel.transport.SendWindow;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandDecoder;
+import io.kestrel.transport.wire.SeatRequestDecoder;
 
 /**
- * Puts the stream into one reader's datagrams: out of memory or the archive, and whole, filtered or lent. Its
+ * Puts the stream into one reader's datagrams: out of memory or the archive, and whole or filtered. Its
  * {@link SubscriberSession} decides when, and how much. The send window counts bytes sent, and all else goes by the stream's
  * positions. This translates between the two, which differ only for a filtered reader.
  */
@@ -34,7 +35,6 @@ final class SupplySender implements SendWindow.Source {
     private long history;
 
     private StrideCache.Ticket strides;
-    private boolean borrows;
     private boolean isFiltered;
     /** Null until the reader has sent a filter that its key allows. */
     private ExtractSender extracts;
@@ -121,7 +121,6 @@ final class SupplySender implements SendWindow.Source {
         roomEnd = Math.max(roomEnd, demand.received() + demand.window());
         sendWindow.onStatus(received, Math.min(demand.window(), maxWindowBytes));
         ledger.forgetBefore(sendWindow.acknowledged());
-        borrows = demand.borrows() != 0 && !isFiltered;
         strides.onReceived(ledger.positionOf(sendWindow.acknowledged()));
         return news;
     }
@@ -133,6 +132,17 @@ final class SupplySender implements SendWindow.Source {
             long to = wire.in().getLong(wire.restOffset() + Long.BYTES);
             sendWindow.onGap(ledger.offsetOf(from), ledger.offsetAfter(to));
         }
+    }
+
+    /** Answers the reader's request for a seat in a sweep. Only a reader that could be sent the whole stream gets one. */
+    void onSeatRequest(SeatRequestDecoder request, long atNs) {
+        boolean isAllowed = session.grant().mayReadEverything()
+                && feed.revocationGuard.isOver()
+                && mayHave(0)
+                && request.position() >= 0;
+        int sweep = isAllowed ? strides.rider.report(request.position(), request.history(), atNs) : -1;
+        feed.wire.begin(feed.seat).session(session.id()).sweep(sweep);
+        session.send(feed.wire, feed.socket);
     }
 
     void keepStride(long atNs) {
@@ -260,19 +270,19 @@ final class SupplySender implements SendWindow.Source {
     private StrideIndex indexOf(long position) {
         StrideIndex index = position < feed.terms.floor() ? null : feed.indexes.fromMemory(position);
         isFromArchive = index == null;
-        StrideCache.Slot slot = isFromArchive && history == feed.terms.historyId() ? archived(position, false) : null;
+        StrideCache.Slot slot = isFromArchive && history == feed.terms.historyId() ? archived(position) : null;
         return slot == null
                 ? index
                 : feed.indexes.fromArchive(feed.reader.geometry().strideStart(position), slot.bytes);
     }
 
     /** That position's stride from the archive; null if it is not at hand. */
-    private StrideCache.Slot archived(long position, boolean lends) {
+    private StrideCache.Slot archived(long position) {
         if (position < feed.oldestFor(session)) {
             return null;
         }
         long stride = feed.reader.geometry().strideStart(position);
-        StrideCache.Slot slot = strides.get(stride, position < feed.reader.oldest(), lends, nowNs);
+        StrideCache.Slot slot = strides.get(stride, position < feed.reader.oldest(), nowNs);
         if (slot == null) {
             return null;
         }
@@ -281,36 +291,18 @@ final class SupplySender implements SendWindow.Source {
         return stuck ? null : slot;
     }
 
-    /** Sends as much of one stride as is wanted, in many datagrams or as one loan. */
+    /** Sends as much of one stride as is wanted. */
     private int replay(long position, int wanted) {
-        boolean lends = borrows && position >= feed.reader.oldest() && feed.strides.canLend();
-        StrideCache.Slot slot = archived(position, lends);
+        StrideCache.Slot slot = archived(position);
         if (slot == null) {
             return 0;
         }
         long stride = feed.reader.geometry().strideStart(position);
         int offset = (int) (position - stride);
         int end = Math.min(offset + wanted, slot.bytes.capacity());
-        if (lends) {
-            lend(slot, position, end - offset);
-        } else {
-            supply(slot, stride, offset, end);
-        }
+        supply(slot, stride, offset, end);
         feed.counters.add(Counter.REPLAY_BYTES_SENT, isPeer ? 0 : end - offset);
         return end - offset;
-    }
-
-    private void lend(StrideCache.Slot slot, long position, int bytes) {
-        feed.wire
-                .begin(feed.loan)
-                .session(session.id())
-                .position(position)
-                .stamp(feed.strides.stamp(slot))
-                .flow(flow)
-                .slot(slot.index)
-                .length(bytes)
-                .committedNs(feed.commitTimes.covering(position + bytes - 1).timeNs);
-        session.send(feed.wire, feed.socket);
     }
 
     private void supply(StrideCache.Slot slot, long stride, int from, int to) {

@@ -17,6 +17,7 @@ import io.kestrel.server.feed.RelayFeeds;
 import io.kestrel.server.feed.RevocationGuard;
 import io.kestrel.server.forwarding.Forwarder;
 import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.replay.Sweeper;
 import io.kestrel.server.runtime.Resources;
 import io.kestrel.server.runtime.SharedStream;
 import io.kestrel.transport.Address;
@@ -36,7 +37,7 @@ import org.agrona.concurrent.NanoClock;
 
 /**
  * A copy of the recent, committed stream that serves further subscribers and relays, over UDP and shared memory. It has
- * no vote and no disk: a reader that needs more than its term buffers hold goes to a node for it, and comes back.
+ * no vote and no disk: what the readers on its host need beyond its term buffers, it fetches once for all with a {@link Sweeper}. Other readers go to a node for that, and come back.
  */
 public final class Relay implements AutoCloseable {
     private final ReplicatedState replicatedState;
@@ -158,6 +159,17 @@ public final class Relay implements AutoCloseable {
             workers.addAll(senders);
             workers.add(new RelayReceiver(
                     host, settings, network, upstream, terms, replicatedState, new RelayFeeds(senders)));
+            Network sweepNetwork = resources.network();
+            Sweeper sweeper = new Sweeper(
+                    host, sweepNetwork, settings.geometry(), listenAddress, terms, counters, (ring, start) -> {
+                        Upstream own = new Upstream(host, sweepNetwork, settings, key, feeds, wantsRelay);
+                        // A directory has one writer.
+                        own.followMembers(new MemberDirectory(host, directory.cluster()));
+                        return new UpstreamSupply(own, settings.geometry(), ring, start, clock.nanoTime());
+                    });
+            resources.add(sweeper::close);
+            archive.shareReplaysThrough(sweeper);
+            workers.add(sweeper);
         } catch (RuntimeException e) {
             resources.close();
             throw e;

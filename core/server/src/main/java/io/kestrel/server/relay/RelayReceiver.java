@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /** A relay's thread that fills its term buffers. It starts at a checkpoint, which tells it the revoked keys. */
 final class RelayReceiver implements Worker {
     private static final Logger LOG = LoggerFactory.getLogger(RelayReceiver.class);
-    private static final int MAX_WINDOW_BYTES = 4 << 20;
+    static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Ample for finding another source, even over links that are full. */

@@ -38,10 +38,15 @@ public final class ArchiveReader {
 
     private record ClassQueue(ReadClass readClass, DiskScheduler.Ticket ticket, TurnQueue requests) {}
 
+    final Geometry geometry;
+
+    /** It is set before the threads start. */
+    Sweeper sweeper;
+
     private final Host host;
     private final TermBuffers terms;
     private final StrideSource strideSource;
-    private final Geometry geometry;
+
     private final ColdReaderPool cold;
     private final LongUnaryOperator expiredEnd;
     /** The lowest class comes first, or its floor would never be asked for while a higher one kept every thread busy. */
@@ -85,6 +90,11 @@ public final class ArchiveReader {
     /** Before the threads start. A relay has none, and leaves such searches to the nodes. */
     public void setSeqFinder(SeqFinder finder) {
         seqFinder = finder;
+    }
+
+    /** Before the feeds are made. */
+    public void shareReplaysThrough(Sweeper shared) {
+        sweeper = shared;
     }
 
     /** For any thread: the oldest position in any tier. */

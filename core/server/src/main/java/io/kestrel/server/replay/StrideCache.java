@@ -2,7 +2,6 @@ package io.kestrel.server.replay;
 
 import io.kestrel.archive.StreamReader;
 import io.kestrel.log.Geometry;
-import io.kestrel.log.SharedReplayBuffer;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.disk.DiskScheduler;
 import io.kestrel.server.disk.ReadClass;
@@ -24,7 +23,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * first come, first served; while anyone waits, nothing is read ahead and a pin lasts for one time slice. So each reader
  * gets its stride, whatever the others do.
  */
-public final class StrideCache implements AutoCloseable {
+public final class StrideCache {
+    public static final int SLOTS = 32;
+
     private static final int READ_AHEAD = 4;
     /** More than the largest window, so that a catch-up which is limited by the disk always has reads waiting. */
     private static final int CATCH_UP_READ_AHEAD = 2 * DiskScheduler.MAX_READS;
@@ -45,7 +46,7 @@ public final class StrideCache implements AutoCloseable {
 
     /** One stride, loading or loaded. */
     public static final class Slot {
-        public final int index;
+
         public final UnsafeBuffer bytes;
 
         private long stride;
@@ -58,8 +59,7 @@ public final class StrideCache implements AutoCloseable {
         private long sliceEndsNs;
         private long firstUsedNs;
 
-        private Slot(int index, UnsafeBuffer bytes) {
-            this.index = index;
+        private Slot(UnsafeBuffer bytes) {
             this.bytes = bytes;
         }
 
@@ -85,6 +85,8 @@ public final class StrideCache implements AutoCloseable {
 
     /** One reader's place in the queue. */
     public final class Ticket {
+        public final Rider rider = archive.sweeper.newRider();
+
         private final Partition home;
         private Partition queuedAt;
         private long wanted;
@@ -97,9 +99,9 @@ public final class StrideCache implements AutoCloseable {
             this.home = home;
         }
 
-        /** Null until the stride has been read, or has failed to be. A slot that is lent is in shared memory. */
-        public Slot get(long stride, boolean isCold, boolean isLent, long nowNs) {
-            Partition partition = isCold ? cold : isLent ? lent : home;
+        /** Null until the stride has been read, or has failed to be.  */
+        public Slot get(long stride, boolean isCold, long nowNs) {
+            Partition partition = isCold ? cold : home;
             if (askedNs == NONE) {
                 partition.forgetIdle(nowNs);
             }
@@ -179,24 +181,21 @@ public final class StrideCache implements AutoCloseable {
     private final Network network;
     private final TermBuffers terms;
     private final Geometry geometry;
-    private final SharedReplayWriter shared;
 
     // Peers and relays must not queue behind a crowd, nor may reads that wait for the store take every slot.
     private final Partition ofPeers = new Partition();
     private final Partition ofRelays = new Partition();
     private final Partition ofSubscribers = new Partition();
     private final Partition cold = new Partition();
-    private final Partition lent = new Partition();
-    private final Partition[] partitions = {ofPeers, ofRelays, lent, ofSubscribers, cold};
 
-    public StrideCache(
-            Host host, ArchiveReader archive, Network network, TermBuffers terms, Geometry geometry, long feedAddress) {
+    private final Partition[] partitions = {ofPeers, ofRelays, ofSubscribers, cold};
+
+    public StrideCache(Host host, ArchiveReader archive, Network network, TermBuffers terms, Geometry geometry) {
         this.host = host;
         this.archive = archive;
         this.network = network;
         this.terms = terms;
         this.geometry = geometry;
-        this.shared = new SharedReplayWriter(host, geometry, feedAddress);
     }
 
     public Ticket ticket(Grant grant) {
@@ -206,16 +205,6 @@ public final class StrideCache implements AutoCloseable {
     /** No commit waits for a standby, so it reads as a relay does, with what the log's writes leave. */
     public Ticket ticketOfStandby() {
         return new Ticket(ofRelays);
-    }
-
-    /** Whether slots can be lent to readers on this host. */
-    public boolean canLend() {
-        return shared.open();
-    }
-
-    /** What the reader of a lent slot checks after it has copied. */
-    public long stamp(Slot slot) {
-        return shared.stamp(slot.index);
     }
 
     /** Gives free slots to those that have waited longest. */
@@ -229,19 +218,12 @@ public final class StrideCache implements AutoCloseable {
         }
     }
 
-    /** After the feed's thread and the readers' have stopped. */
-    @Override
-    public void close() {
-        shared.close();
-    }
-
     private final class Partition {
         private final List<Slot> slots = new ArrayList<>();
         private final Queue<Ticket> queue = new ArrayDeque<>();
 
         long keptNs() {
-            return Math.clamp(
-                    QUEUE_ROUND_NS * SharedReplayBuffer.SLOTS / Math.max(1, queue.size()), SLICE_NS, MAX_KEPT_NS);
+            return Math.clamp(QUEUE_ROUND_NS * SLOTS / Math.max(1, queue.size()), SLICE_NS, MAX_KEPT_NS);
         }
 
         Slot find(long stride) {
@@ -283,19 +265,15 @@ public final class StrideCache implements AutoCloseable {
                     slot = other;
                 }
             }
-            if (slots.size() < (this == ofRelays ? LONG_PATH_SLOTS : SharedReplayBuffer.SLOTS)
+            if (slots.size() < (this == ofRelays ? LONG_PATH_SLOTS : SLOTS)
                     && (slot == null || nowNs - slot.touchedNs < SLICE_NS || slot.reader.received <= slot.stride)) {
-                int index = slots.size();
-                slot = new Slot(
-                        index, this == lent ? shared.slot(index) : host.memory().allocate(geometry.strideBytes()));
+                slot = new Slot(host.memory().allocate(geometry.strideBytes()));
                 slots.add(slot);
             }
             if (slot == null) {
                 return false;
             }
-            if (this == lent) {
-                shared.restamp(slot.index);
-            }
+
             slot.stride = stride;
             slot.reader = reader;
             slot.isAwaited = !queue.isEmpty();

@@ -13,28 +13,18 @@ public final class SharedStream implements AutoCloseable {
     /** A {@link ReaderPage} for each reader on this host. */
     public final Memory.Roster readers;
 
-    private final Memory memory;
-    private final String name;
-    private final Memory.Region region;
+    private final SharedTerms shared;
 
     public SharedStream(Memory memory, Settings settings, long feedAddress) {
-        this.memory = memory;
-        this.name = Cluster.streamName(feedAddress);
-        try (Memory.Region left = memory.open(name, true)) {
-            if (left != null) {
-                TermBuffers.giveUp(left);
-            }
-        }
-        memory.remove(name);
-        this.region = memory.publish(name, TermBuffers.regionBytes(settings.segmentBytes(), settings.terms()));
+        this.shared =
+                new SharedTerms(memory, Cluster.streamName(feedAddress), settings.segmentBytes(), settings.terms());
+        this.terms = shared.terms;
         try {
             this.readers = memory.openRoster(Cluster.readersName(feedAddress), ReaderPage.BYTES);
         } catch (RuntimeException e) {
-            region.close();
-            memory.remove(name);
+            shared.close();
             throw e;
         }
-        this.terms = TermBuffers.create(region.buffer(), settings.segmentBytes());
     }
 
     /** How long after a majority has confirmed a leader, readers may take its commit position for the end of the stream. */
@@ -44,14 +34,12 @@ public final class SharedStream implements AutoCloseable {
 
     /** For a process that halts without {@link #close}, and has no successor to free the memory. */
     public void unlink() {
-        memory.remove(name);
+        shared.unlink();
     }
 
     @Override
     public void close() {
         readers.close();
-        TermBuffers.giveUp(region);
-        region.close();
-        memory.remove(name);
+        shared.close();
     }
 }

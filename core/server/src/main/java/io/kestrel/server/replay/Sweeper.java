@@ -1,0 +1,273 @@
+package io.kestrel.server.replay;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.agrona.concurrent.NanoClock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread of a node or relay that lets late readers share {@link Sweep}s, as a database shares a table scan. A sweep starts at the oldest
+ * reader, and each of the others joins as it passes. While a sweep takes all that the disk or link gives, the readers ahead of it have none of
+ * their own, unless they are far less late or were there long before it.
+ *
+ * <p>A sweep only saves work. A reader without a seat replays by itself, and that is how it learns of expiry, damage or an accepted loss.
+ * See journal/one-sweep.md.
+ */
+public final class Sweeper implements Worker, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
+
+    /** One for a crowd, one for those that it laps, and one for a reader that is far from both. */
+    private static final int SWEEPS = 3;
+
+    /** A reader gives way only to a sweep that is at most so many times as late as itself. */
+    private static final int LATENESS_RATIO = 8;
+
+    /** Readers that come within this time count as having come together. Later ones cannot hold up the earlier, however many come. */
+    private static final long BOARDING_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long PLAN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long SILENT_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LEAST_RUN_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final Comparator<Rider> OLDEST_FIRST = Comparator.comparingLong(rider -> rider.position);
+
+    volatile long plannedNs;
+
+    private final NanoClock clock;
+    private final Network network;
+    private final TermBuffers terms;
+    private final Counters counters;
+    private final BiFunction<TermBuffers, Long, Sweep.Supply> supplies;
+    private final Sweep[] sweeps = new Sweep[SWEEPS];
+    private final Queue<Rider> arrivals = new ConcurrentLinkedQueue<>();
+    private final List<Rider> riders = new ArrayList<>();
+
+    /** Those for whom no sweep runs or will come, oldest first. */
+    private final List<Rider> stranded = new ArrayList<>();
+
+    /** A reader leaves its sweep a segment after it could have gone back to the term buffers, so that it has time to. */
+    private final long levelBytes;
+
+    private long history;
+    private long streamId;
+    private long commit;
+    private long nowNs;
+    private long startDueNs = Long.MIN_VALUE;
+
+    /** @param supplies makes what fills a ring from a position, and wakes the network when it has more */
+    public Sweeper(
+            Host host,
+            Network network,
+            Geometry geometry,
+            long feedAddress,
+            TermBuffers terms,
+            Counters counters,
+            BiFunction<TermBuffers, Long, Sweep.Supply> supplies) {
+        this.clock = host.clock();
+        this.network = network;
+        this.terms = terms;
+        this.counters = counters;
+        this.supplies = supplies;
+        this.levelBytes = terms.ring().capacity() - geometry.bytesOf(3);
+        Arrays.setAll(sweeps, number -> new Sweep(host.memory(), geometry, feedAddress, number));
+    }
+
+    /** For any thread. */
+    public Rider newRider() {
+        return new Rider(this);
+    }
+
+    @Override
+    public String name() {
+        return "sweeper";
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public boolean latencyMatters() {
+        return false;
+    }
+
+    @Override
+    public long patienceNs() {
+        return riders.isEmpty() ? SILENT_NS : PLAN_GAP_NS;
+    }
+
+    @Override
+    public int doWork() {
+        nowNs = clock.nanoTime();
+        if (nowNs - plannedNs >= PLAN_GAP_NS || riders.isEmpty()) {
+            plan();
+            plannedNs = nowNs;
+        }
+        long bytes = 0;
+        for (Sweep sweep : sweeps) {
+            long before = sweep.end();
+            if (sweep.isRunning() && !sweep.advance(nowNs)) {
+                giveUp(sweep);
+            }
+            bytes += sweep.end() - before;
+        }
+        counters.add(Counter.SWEPT_BYTES, bytes);
+        return bytes > 0 ? 1 : 0;
+    }
+
+    @Override
+    public void close() {
+        Arrays.stream(sweeps).forEach(Sweep::close);
+    }
+
+    /** For a feed's thread. */
+    void onReport(Rider rider) {
+        if (rider.reportedPosition < terms.floor() && rider.isListed.compareAndSet(false, true)) {
+            arrivals.add(rider);
+            network.wake();
+        }
+    }
+
+    private void plan() {
+        if (history != terms.historyId() || streamId != terms.streamId()) {
+            Arrays.stream(sweeps).forEach(Sweep::stop);
+            history = terms.historyId();
+            streamId = terms.streamId();
+        }
+        commit = terms.commit();
+        for (Rider rider; (rider = arrivals.poll()) != null; riders.add(rider)) {
+            rider.sinceNs = nowNs;
+        }
+        riders.removeIf(this::hasLeft);
+        riders.sort(OLDEST_FIRST);
+        seatAll();
+        if (!stranded.isEmpty() && nowNs >= startDueNs && startSweep()) {
+            seatAll();
+        }
+        stranded.forEach(rider -> rider.seat = null);
+    }
+
+    private boolean hasLeft(Rider rider) {
+        rider.position = rider.reportedPosition;
+        boolean isLate =
+                rider.position < commit && (rider.position < terms.floor() || commit - rider.position > levelBytes);
+        if (isLate && rider.history == history && nowNs - rider.reportedNs < SILENT_NS) {
+            return false;
+        }
+        rider.seat = null;
+        rider.isListed.set(false);
+        return true;
+    }
+
+    private void seatAll() {
+        stranded.clear();
+        for (Sweep sweep : sweeps) {
+            sweep.riders = 0;
+        }
+        for (int i = 0; i < riders.size(); i++) {
+            Rider rider = riders.get(i);
+            Sweep sweep = nowNs < rider.barredUntilNs ? null : sweepFor(rider);
+            if (sweep == null && nowNs >= rider.barredUntilNs) {
+                stranded.add(rider);
+            } else if (sweep != null && sweep.covers(rider.position)) {
+                sweep.seniorNs = sweep.riders++ == 0 ? rider.sinceNs : Math.min(sweep.seniorNs, rider.sinceNs);
+                sweep.foremost = rider.position;
+                rider.seat = sweep;
+            } else {
+                rider.seat = sweep != null && sweep.reachesSoon(rider.position, nowNs) ? sweep : null;
+            }
+        }
+        for (Sweep sweep : sweeps) {
+            if (sweep.riders == 0) {
+                sweep.stop();
+            }
+        }
+    }
+
+    /** The rearmost sweep that the rider is in or must give way to, or null. The riders before this one have their seats. */
+    private Sweep sweepFor(Rider rider) {
+        Sweep rearmost = null;
+        for (Sweep sweep : sweeps) {
+            boolean comesFirst = sweep.riders > 0
+                    && sweep.isHungry(nowNs)
+                    && isAboutAsLate(rider.position, sweep.end())
+                    && sweep.seniorNs - rider.sinceNs < BOARDING_NS;
+            if ((comesFirst || sweep.covers(rider.position)) && (rearmost == null || sweep.end() < rearmost.end())) {
+                rearmost = sweep;
+            }
+        }
+        return rearmost;
+    }
+
+    private boolean isAboutAsLate(long position, long earlier) {
+        return position >= earlier && (commit - earlier) / LATENESS_RATIO <= commit - position;
+    }
+
+    /** Starts a sweep for the largest crowd of the stranded, at its oldest. If no ring is free, a sweep with under half as many riders ends. */
+    private boolean startSweep() {
+        Rider first = null;
+        int most = 0;
+        for (int from = 0, to = 0; from < stranded.size(); from++) {
+            to = Math.max(to, from + 1);
+            while (to < stranded.size() && isAboutAsLate(stranded.get(to).position, stranded.get(from).position)) {
+                to++;
+            }
+            first = to - from > most ? stranded.get(from) : first;
+            most = Math.max(most, to - from);
+        }
+        Sweep least = sweeps[0];
+        for (Sweep sweep : sweeps) {
+            if (sweep.isFree()) {
+                return start(sweep, first);
+            }
+            least = sweep.riders < least.riders ? sweep : least;
+        }
+        if (2 * least.riders < most && nowNs - least.startedNs > LEAST_RUN_NS) {
+            least.stop();
+        }
+        return false;
+    }
+
+    private boolean start(Sweep sweep, Rider first) {
+        History present = terms.history();
+        try {
+            sweep.prepare();
+            nowNs = clock.nanoTime();
+            if (present != null && present.id() == history) {
+                sweep.start(first, streamId, present, supplies, nowNs);
+            }
+        } catch (UncheckedIOException e) {
+            LOG.warn("Late readers cannot share a replay: {}", e.getMessage());
+            startDueNs = nowNs + RETRY_NS;
+        }
+        return sweep.isRunning();
+    }
+
+    /** Its riders must find out for themselves what is wrong, or they would only start it again. */
+    private void giveUp(Sweep sweep) {
+        for (Rider rider : riders) {
+            if (rider.seat == sweep && sweep.covers(rider.position)) {
+                rider.barredUntilNs = nowNs + RETRY_NS;
+                rider.seat = null;
+            }
+        }
+        sweep.stop();
+    }
+}
