@@ -14,6 +14,7 @@ record Payloads(long seed, Plan.Content content) implements Serializable {
     /** A buffer for {@link #fill} needs this much room beyond the message. */
     static final int SLACK_BYTES = Long.BYTES;
 
+    private static final int USUAL_BYTES = 120;
     private static final int LINE_BYTES = 8 * Long.BYTES;
     private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
@@ -56,6 +57,18 @@ record Payloads(long seed, Plan.Content content) implements Serializable {
         buffer.boundsCheck(offset, length);
         byte[] array = buffer.byteArray();
         long at = buffer.addressOffset() + offset;
+        return length == USUAL_BYTES && array != null ? digestOfUsualLength(array, at) : digestOfAnyLength(array, at, length);
+    }
+
+    /** Reads at fixed offsets, as a generated decoder would. It has the same value as the general case. */
+    private static long digestOfUsualLength(byte[] array, long at) {
+        long digest = absorbFourWords(absorbLine(USUAL_BYTES, array, at), array, at + LINE_BYTES);
+        digest = absorbTwoWords(digest, array, at + 12 * Long.BYTES);
+        return absorb(digest, UnsafeApi.getLong(array, at + 14 * Long.BYTES), 0);
+    }
+
+    private static long digestOfAnyLength(byte[] array, long address, int length) {
+        long at = address;
         long digest = length;
         int left = length;
         for (; left >= 2 * LINE_BYTES; left -= LINE_BYTES, at += LINE_BYTES) {
