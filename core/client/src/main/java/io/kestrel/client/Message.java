@@ -12,6 +12,13 @@ public final class Message {
     long number;
     boolean isTimeUncertain;
 
+    private long position;
+    private int client;
+    private long seq;
+    private long topic;
+    private int offset;
+    private int length;
+
     Message(BatchRun frames) {
         this.frames = frames;
     }
@@ -22,11 +29,22 @@ public final class Message {
                 kept.position(), kept.timeNs(), kept.client(), kept.seq(), kept.topic(), kept.bytes()));
         message.number = kept.number();
         message.isTimeUncertain = kept.isTimeUncertain();
+        message.decode();
         return message;
     }
 
+    /** Reads the present frame's header once, for however many members of a group are handed it. */
+    void decode() {
+        position = frames.framePosition() + shift;
+        client = frames.client();
+        seq = frames.seq();
+        topic = frames.topic();
+        offset = frames.payloadOffset() + frames.topicBytes();
+        length = frames.payloadBytes() - frames.topicBytes();
+    }
+
     public long position() {
-        return frames.framePosition() + shift;
+        return position;
     }
 
     /** Where a subscriber that has handled this message resumes. */
@@ -40,16 +58,16 @@ public final class Message {
     }
 
     public int client() {
-        return frames.client();
+        return client;
     }
 
     public long seq() {
-        return frames.seq();
+        return seq;
     }
 
     /** The topic that its publisher gave it, or {@link io.kestrel.log.Topic#NONE}. */
     public long topic() {
-        return frames.topic();
+        return topic;
     }
 
     /** When the leader sequenced it, in nanoseconds since 1970. It never goes back along the stream. */
@@ -67,11 +85,11 @@ public final class Message {
     }
 
     public int offset() {
-        return frames.payloadOffset() + frames.topicBytes();
+        return offset;
     }
 
     public int length() {
-        return frames.payloadBytes() - frames.topicBytes();
+        return length;
     }
 
     /** A copy of the payload. */
