@@ -57,7 +57,9 @@ record Payloads(long seed, Plan.Content content) implements Serializable {
         buffer.boundsCheck(offset, length);
         byte[] array = buffer.byteArray();
         long at = buffer.addressOffset() + offset;
-        return length == USUAL_BYTES && array != null ? digestOfUsualLength(array, at) : digestOfAnyLength(array, at, length);
+        return length == USUAL_BYTES && array != null
+                ? digestOfUsualLength(array, at)
+                : digestOfAnyLength(array, at, length);
     }
 
     /** Reads at fixed offsets, as a generated decoder would. It has the same value as the general case. */

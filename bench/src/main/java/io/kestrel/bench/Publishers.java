@@ -20,7 +20,10 @@ final class Publishers implements AutoCloseable {
     /** At one datagram each way for every message, this keeps a loader idle nine tenths of the time. */
     private static final double EASY_RATE_PER_LOADER = 12_500;
 
-    private static final double FULL_RATE_PER_LOADER = 250_000;
+    private static final double FULL_RATE_PER_LOADER = 350_000;
+
+    /** What three nodes with their defaults keep busy at the peak. */
+    private static final double NODES_SHARE_OF_CORES = 0.44;
 
     /** An outbox, and a ledger before it grows, holds this much of its traffic: a fail-over's worth. */
     private static final double BUFFERED_SECONDS = 0.1;
@@ -150,16 +153,18 @@ final class Publishers implements AutoCloseable {
         }
     }
 
-    /** Up to a third of the cores, but only a tenth, or as many as it must have, once the readers and relays need the rest. */
+    /**
+     * Loaders spin, and a spinning thread that shares a core holds up its neighbour for milliseconds. So they take only the cores that the
+     * readers, relays and nodes leave, unless the rate needs more. Beside the nodes they take at most a third of the host.
+     */
     private int threadCount(double rate, int readerThreads) {
-        if (rig.plan().keepsNodesApart()) {
-            int free = Math.max(Rig.CORES - readerThreads, Rig.CORES * 3 / 4);
-            return Math.clamp((long) Math.ceil(rate / EASY_RATE_PER_LOADER), 1, Math.max(1, free));
-        }
-        double spare = Math.min(
-                rate / EASY_RATE_PER_LOADER, Math.max(Math.floorDiv(Rig.CORES, 10), Rig.CORES * 0.75 - readerThreads));
-        return Math.clamp(
-                (long) Math.ceil(Math.max(spare, rate / FULL_RATE_PER_LOADER)), 1, Math.max(1, Rig.CORES / 3));
+        boolean isApart = rig.plan().keepsNodesApart();
+        double spare = Rig.CORES * (isApart ? 1 : 1 - NODES_SHARE_OF_CORES) - readerThreads;
+        double wanted = Math.max(
+                Math.min(rate / EASY_RATE_PER_LOADER, Math.max(spare, Math.floorDiv(Rig.CORES, 10))),
+                rate / FULL_RATE_PER_LOADER);
+        int most = isApart ? Math.max(Rig.CORES - readerThreads, Rig.CORES * 3 / 4) : Rig.CORES / 3;
+        return Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, most));
     }
 
     /** Heaviest first, each to the share that is lightest so far. No share is left empty. */
