@@ -65,7 +65,9 @@ public final class Election {
     private Phase phase = Phase.FOLLOWER;
     private int leader = Ballot.NOBODY;
     private long leaderHeardNs;
-    private boolean isLeaderFailing;
+    /** When the leader last showed that it serves, and not only that it is alive. */
+    private long leaderServedNs;
+
     private long requestDueNs;
     private VoteRequest voteOwed;
 
@@ -96,7 +98,7 @@ public final class Election {
 
     /** Whether this node leads, or has just heard from a leader. */
     public boolean hasLiveLeader(long nowNs) {
-        return phase == Phase.LEADER || hasHeardLeader(timeoutNs, nowNs);
+        return phase == Phase.LEADER || isRecent(leaderHeardNs, timeoutNs, nowNs);
     }
 
     public Phase phase() {
@@ -150,6 +152,7 @@ public final class Election {
     public void onStall(long stallNs, long nowNs) {
         timer.onStall(stallNs, nowNs);
         leaderHeardNs += stallNs;
+        leaderServedNs += stallNs;
     }
 
     /** Any message shows its sender's epoch. */
@@ -163,7 +166,7 @@ public final class Election {
         }
     }
 
-    /** The leader of this epoch has shown that it is alive. */
+    /** The leader of this epoch has shown that it is alive, and serves. */
     public void onLeader(int sender, long nowNs) {
         if (phase == Phase.LEADER || (leader != Ballot.NOBODY && leader != sender)) {
             throw new IllegalStateException("epoch " + epoch() + " has two leaders: " + leader + " and " + sender);
@@ -172,7 +175,7 @@ public final class Election {
         leader = sender;
         mayStillWin = false;
         leaderHeardNs = nowNs;
-        isLeaderFailing = false;
+        leaderServedNs = nowNs;
         detector.onSignOfLife(nowNs);
         timer.onLeader(sender);
         timer.onEstablished();
@@ -183,7 +186,7 @@ public final class Election {
     public void suspectLeader(long answerWithinNs, long nowNs) {
         detector.suspect(answerWithinNs, nowNs);
         if (phase == Phase.FOLLOWER) {
-            leaderHeardNs = nowNs;
+            leaderServedNs = nowNs;
             timer.waitForLeader(nowNs);
         }
     }
@@ -198,10 +201,9 @@ public final class Election {
         return detector.limitNs(nowNs);
     }
 
-    /** The leader that this node follows is alive, but does not serve. So it holds back no trial, of this node or another. */
+    /** The leader that this node follows is alive, but does not serve. Trials, of this node or another, take that for silence. */
     public void onFailingLeader(long nowNs) {
         leaderHeardNs = nowNs;
-        isLeaderFailing = true;
     }
 
     /**
@@ -341,8 +343,7 @@ public final class Election {
     }
 
     private void onTrial(VoteRequest voteRequest, boolean upToDate, long nowNs) {
-        boolean leaderLives =
-                phase == Phase.LEADER || (hasHeardLeader(detector.limitNs(nowNs), nowNs) && !isLeaderFailing);
+        boolean leaderLives = phase == Phase.LEADER || isRecent(leaderServedNs, detector.limitNs(nowNs), nowNs);
         boolean grants = voter.isSaved() && upToDate && !leaderLives && voteRequest.epoch() > epoch();
         voter.answer(voteRequest, grants);
         if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY) {
@@ -365,8 +366,8 @@ public final class Election {
     }
 
     /** A voter gives up on the leader a little sooner than a candidate does, as the two did not hear it at the same moment. */
-    private boolean hasHeardLeader(long limitNs, long nowNs) {
-        return leader != Ballot.NOBODY && nowNs - leaderHeardNs < limitNs * 3 / 4 + timer.leniencyNs(nowNs);
+    private boolean isRecent(long signNs, long limitNs, long nowNs) {
+        return leader != Ballot.NOBODY && nowNs - signNs < limitNs * 3 / 4 + timer.leniencyNs(nowNs);
     }
 
     private void learn(CrashVector heard, long nowNs) {

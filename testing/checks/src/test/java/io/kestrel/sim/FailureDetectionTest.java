@@ -6,6 +6,7 @@ import static io.kestrel.sim.world.World.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.Counter;
+import io.kestrel.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,26 @@ class FailureDetectionTest {
         Runnable freeze = () -> stage.faults.pause(stage.leader().program(), 300 * MS);
         assertThat(timeToNextLeaderNs(stage, freeze)).isLessThan(20 * MS);
         stage.finish();
+    }
+
+    @Test
+    void steadyLeaderThatHearsNothingIsReplacedWithinTheTimeout() {
+        Stage stage = new Stage(nodes);
+        stage.world.runFor(6 * SECOND);
+        List<Machine> leader = List.of(stage.leader().machine);
+        Runnable deafen = () -> stage.faults.cut(stage.faults.allBut(leader), leader, 300 * MS);
+        assertThat(timeToNextLeaderNs(stage, deafen)).isLessThan(25 * MS);
+        stage.finish();
+    }
+
+    @Test
+    void quietLeaderWhoseLinksLoseOneDatagramInFiveIsNotTakenForDeaf() {
+        Stage stage = new Stage(nodes);
+        stage.faults.pause(stage.gateway.program, 20 * SECOND);
+        stage.followers().forEach(it -> stage.venue.fabric.makeLossy(it.machine, stage.leader().machine, 0.2));
+        long elections = total(stage, Counter.ELECTIONS_STARTED);
+        stage.world.runFor(15 * SECOND);
+        assertThat(total(stage, Counter.ELECTIONS_STARTED)).isEqualTo(elections);
     }
 
     @Test

@@ -200,6 +200,7 @@ final class Follower {
     }
 
     int doWork(long nowNs) {
+        reportOwed |= nowNs >= watch.repeatDueNs();
         if (!replica.isSettled()) {
             // The leader must not take a slow disk for silence. It hears only what was true before the write began.
             if (reportOwed && replica.savedState().ballot().epoch() == epoch) {
@@ -235,7 +236,7 @@ final class Follower {
     }
 
     long dueNs() {
-        return replica.isSettled() ? Math.min(wantDueNs(), catchUp.dueNs()) : NEVER;
+        return Math.min(watch.repeatDueNs(), replica.isSettled() ? Math.min(wantDueNs(), catchUp.dueNs()) : NEVER);
     }
 
     void resign() {
@@ -344,6 +345,7 @@ final class Follower {
         coldCheck.write(report);
         admission.write(report);
         clockSync.write(report);
+        watch.onReport(node.nowNs());
         peers.send(leader);
     }
 

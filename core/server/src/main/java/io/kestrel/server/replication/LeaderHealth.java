@@ -10,8 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A follower's judgment of a leader that is alive: whether it serves. It does not while its log waits to be committed and it
- * gives this follower nothing to do, or while most of the publishers that reach this follower do not reach it.
+ * A follower's judgment of a leader that is alive: whether it serves. It does not while it hears none of this follower's reports,
+ * while its log waits to be committed and it gives this follower nothing to do, or while most of the publishers that reach this
+ * follower do not reach it. The first is as urgent as a silence, and the others must last.
  *
  * <p>A follower that finds so only starts and grants trials (pre-votes), and goes on following. So the leader is replaced just if
  * a majority finds the same and can talk without it. Slow disks or links, a catch-up or a lack of room keep the followers busy,
@@ -22,6 +23,8 @@ final class LeaderHealth {
     private static final long MIN_PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
     private static final int PATIENCE_TIMEOUTS = 10;
     private static final long NEVER = Long.MAX_VALUE;
+    /** Reports are repeated while the leader does not hear them, so that a lossy link does not pass for a cut one. */
+    private static final long REPEAT_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final NodeContext node;
     private final Election election;
@@ -33,6 +36,13 @@ final class LeaderHealth {
     private long received = -1;
     private long idleSinceNs = NEVER;
     private boolean isFailing;
+    /** The time of the last report that the leader has heard, and whether one has left since the heartbeat that said so. */
+    private long echoNs;
+
+    private boolean awaitsEcho;
+    private boolean isUnheard;
+    private long repeatDueNs;
+    private long repeatsEndNs;
 
     LeaderHealth(NodeContext node, Election election, SequencerPipe[] sequencerPipes) {
         this.node = node;
@@ -45,15 +55,29 @@ final class LeaderHealth {
 
     /** Tells the election that the leader is alive, and whether it serves. */
     void onSignOfLife(long nowNs) {
-        if (isFailing) {
+        if (isFailing || isUnheard) {
             election.onFailingLeader(nowNs);
         } else {
             election.onLeader(leader, nowNs);
         }
     }
 
+    void onReport(long nowNs) {
+        awaitsEcho = true;
+        repeatDueNs = nowNs + REPEAT_NS;
+    }
+
+    /** When the last report must be sent again. */
+    long repeatDueNs() {
+        return isUnheard && repeatDueNs < repeatsEndNs && node.isVoter() ? repeatDueNs : NEVER;
+    }
+
     /** @param isHeldUp whether this follower waits for its own disk, or for room */
     void onHeartbeat(HeartbeatDecoder heartbeat, long nowReceived, boolean isHeldUp, long nowNs) {
+        isUnheard = awaitsEcho && heartbeat.reportEchoNs() == echoNs;
+        awaitsEcho = isUnheard;
+        echoNs = heartbeat.reportEchoNs();
+        repeatsEndNs = isUnheard ? repeatsEndNs : nowNs + node.settings().electionTimeoutNs();
         boolean wasFailing = isFailing;
         // Publishers are counted by their keys, so that no single one outweighs another.
         int keys = ConnectedKeys.count(sequencerPipes, nowNs);
