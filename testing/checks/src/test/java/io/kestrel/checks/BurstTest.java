@@ -66,7 +66,6 @@ class BurstTest {
     }
 
     /** Every 100 ms, all gateways send for 20 ms at twice what the link can replicate. On average they use 40% of it. */
-    @KnownIssue("slow-12")
     @Test
     void burstsThatAllGatewaysShareAndThatDrainInTimeCostNobodyCredit() {
         rig.hosts.forEach(host -> rig.fabric.throttle(host, 40_000_000, 1 << 20));

@@ -48,7 +48,6 @@ class LongOverloadTest {
     }
 
     @Test
-    @KnownIssue("slow-726")
     void gatewaysThatJoinTimeNobodyOutThoughCommitsAreSlow() {
         rig.drives.forEach(drive -> drive.slowBy(15 * MS));
 

@@ -8,6 +8,9 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The one signal is the commit time, compared with that of a nearly empty pipeline. As in BBR, the window is a rate
  * times a delay, and the pipeline is drained now and then to measure that base time afresh. The window stays several times wider until commits have been slow for a while, so a burst, or a disk that stalls for a moment, is not held back.
+ *
+ * <p>A probe is one sample, and misses a disk or a host that stalls now and then. Such stalls would lower the rate, the rate the window,
+ * and the window the rate again. So the target grows to cover them: see journal/stalls-are-no-queue.md.
  */
 public final class CommitWindow {
     private static final long MIN_BYTES = 8 << 10;
@@ -17,6 +20,11 @@ public final class CommitWindow {
     private static final int BASE_TIMES_PER_TARGET = 8;
     /** A link needs only that the next batch is on its way during a sync. */
     private static final int BASE_TIMES_PER_LINK_TARGET = 2;
+
+    /** A stall is what a pause has beyond the target, so the target settles where stalls take one part in this many. */
+    private static final int STALLS_PER_TARGET = 32;
+
+    private static final int STALL_SMOOTHING = 64;
 
     /** For each probe of a full link. */
     private static final int MAX_BASE_GROWTH = 2;
@@ -55,6 +63,9 @@ public final class CommitWindow {
 
     private long probeDueNs;
     private long baseNs;
+    /** The mean stall of a batch while the window is narrow. */
+    private long stallNs;
+
     private long commitNs;
     /** The batch that is being timed, and how much was uncommitted with it. Its end is 0 if there is none. */
     private long timedEnd;
@@ -66,7 +77,7 @@ public final class CommitWindow {
     private int slowCommits;
     private long slowSinceNs;
     private long queuedNs;
-    private boolean wasTimedBatchStalled;
+    private long timedStallNs;
     private long lastCommitNs = Long.MIN_VALUE;
     private long fullUntilNs = Long.MIN_VALUE;
     private long roundStartNs;
@@ -126,7 +137,7 @@ public final class CommitWindow {
             timedBytes = end - commit;
             timedCommit = commit;
             isTimingProbe = isProbing;
-            wasTimedBatchStalled = false;
+            timedStallNs = 0;
         }
     }
 
@@ -149,6 +160,7 @@ public final class CommitWindow {
             timedEnd = 0;
             // As in TCP's slow start, bytes that were committed in good time show that twice as many may be tried.
             provenBytes = sampleNs < targetNs() ? 2 * (commit - timedCommit) : provenBytes / 2;
+            stallNs += ((isNarrow && !isProbing ? timedStallNs : 0) - stallNs) / STALL_SMOOTHING;
             commitNs += (sampleNs - commitNs) / 4;
             measureBase(sampleNs, nowNs);
             commitNs = Math.clamp(commitNs, baseNs, targetNs());
@@ -169,14 +181,15 @@ public final class CommitWindow {
      * commits are late but keep coming. If they pause, a disk or a host is stalling, which a narrow window would only make worse.
      */
     private void addUpQueuedTime(long slowSampleNs, long nowNs) {
-        wasTimedBatchStalled |= nowNs - Math.max(lastCommitNs, timedSinceNs) > targetNs();
+        timedStallNs += Math.max(0, nowNs - Math.max(lastCommitNs, timedSinceNs) - targetNs());
         long leakedNs = queuedNs == 0 ? 0 : Math.min(queuedNs, (nowNs - lastCommitNs) / LEAK_DIVISOR);
-        queuedNs = isNarrow || wasTimedBatchStalled ? 0 : queuedNs - leakedNs + slowSampleNs;
+        queuedNs = isNarrow || timedStallNs > 0 ? 0 : queuedNs - leakedNs + slowSampleNs;
         lastCommitNs = nowNs;
     }
 
     private long targetNs() {
-        return (isLinkFull ? BASE_TIMES_PER_LINK_TARGET : BASE_TIMES_PER_TARGET) * baseNs + TARGET_MARGIN_NS;
+        long ofDiskNs = BASE_TIMES_PER_TARGET * baseNs + STALLS_PER_TARGET * stallNs;
+        return (isLinkFull ? BASE_TIMES_PER_LINK_TARGET * baseNs : ofDiskNs) + TARGET_MARGIN_NS;
     }
 
     private void measureRate(long commit, long nowNs) {

@@ -11,7 +11,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
-import org.agrona.BitUtil;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -34,10 +33,6 @@ final class FairQueue implements EnvelopeQueue {
     private static final long MIN_CREDIT_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
     private static final int MIN_BURST_BYTES = 16 << 10;
-    /** A session may start at this rate, however slow commits are, before the cluster has shown what it can take. */
-    private static final double IDLE_BYTES_PER_NS = 256e6 / 1e9;
-
-    private static final int MAX_IDLE_CREDIT_BYTES = 1 << 20;
     /** Keys are remembered for their tags, which matter only while they are busy. */
     private static final int MAX_IDLE_KEYS = 8192;
 
@@ -168,7 +163,7 @@ final class FairQueue implements EnvelopeQueue {
         return burstBytes;
     }
 
-    /** The most credit that any session should have. */
+    /** The most credit for a session whose own rate has not earned it more. */
     int ceilingBytes() {
         return ceilingBytes;
     }
@@ -228,8 +223,12 @@ final class FairQueue implements EnvelopeQueue {
         }
     }
 
-    /** Takes back the keys whose caps allow more, and at the end of each interval adjusts the sessions' credit. */
-    void poll(CommitWindow window, long nowNs) {
+    /**
+     * Takes back the keys whose caps allow more, and at the end of each interval adjusts the sessions' credit.
+     *
+     * @param hasStood false while the backlog is still a burst, which begins no cut
+     */
+    void poll(CommitWindow window, boolean hasStood, long nowNs) {
         for (int i = overCap.size() - 1; i >= 0; i--) {
             if (overCap.get(i).cap == null || overCap.get(i).cap.available(nowNs) > 0) {
                 enter(overCap.remove(i), nowNs);
@@ -237,7 +236,7 @@ final class FairQueue implements EnvelopeQueue {
         }
         if (nowNs >= intervalEndNs) {
             intervalEndNs = nowNs + Math.max(MIN_INTERVAL_NS, 2 * window.commitNs());
-            adjustCredit(window, nowNs);
+            adjustCredit(window, hasStood || isOverloaded(nowNs), nowNs);
         }
     }
 
@@ -246,7 +245,7 @@ final class FairQueue implements EnvelopeQueue {
         for (SessionQueue session : measured) {
             session.dropAll();
             session.key = null;
-            session.account.setCredit(SessionAccount.UNLIMITED);
+            session.account.resetCredit();
             session.isMeasured = false;
         }
     }
@@ -276,7 +275,7 @@ final class FairQueue implements EnvelopeQueue {
     }
 
     /** A busy session should have enough unanswered for one commit, and for a short wait in front of it. */
-    private void adjustCredit(CommitWindow window, long nowNs) {
+    private void adjustCredit(CommitWindow window, boolean mayCut, long nowNs) {
         long targetNs = Math.max(MIN_TARGET_WAIT_NS, window.commitNs() / 4);
         long horizonNs = window.commitNs() + 3 * targetNs;
         floorBytes = (long) (window.bytesPerNs() * MIN_CREDIT_NS);
@@ -291,8 +290,11 @@ final class FairQueue implements EnvelopeQueue {
             long lagBytes = Math.max(
                     session.key.cap == null ? virtualTime - session.key.startTag : 0,
                     session.key.virtualTime - session.startTag);
+            boolean isInFirstBurst =
+                    !mayCut && session.key.cap == null && session.account.creditBytes() == SessionAccount.UNLIMITED;
+            boolean isSpared = isInFirstBurst || lagBytes > burstBytes / 2;
             boolean isBacklogged = session.adjustCredit(
-                    targetNs, horizonNs, floorBytes, lagBytes > burstBytes / 2, isOverloaded(nowNs), nowNs);
+                    targetNs, horizonNs, floorBytes, ceilingBytes, isSpared, isOverloaded(nowNs), nowNs);
             if (isBacklogged && session.key.cap == null) {
                 overloadedUntilNs = nowNs + Math.max(2 * BURST_NS, 8 * horizonNs);
             }
@@ -309,14 +311,12 @@ final class FairQueue implements EnvelopeQueue {
         // The top rate may be that of a burst, which must not earn the next burst.
         double fairBytesPerNs = Math.min(topBytesPerNs, window.bytesPerNs() / Math.max(1, waiting));
         burstBytes = burstBytes(fairBytesPerNs * Math.max(BURST_NS, 2 * horizonNs));
-        long neededBytes = Math.max(floorBytes, (long) (topBytesPerNs * 2 * horizonNs));
-        double idleBytes = Math.min(MAX_IDLE_CREDIT_BYTES, IDLE_BYTES_PER_NS * window.baseNs());
-        int allBytes = burstBytes(Math.max(idleBytes, 2 * window.bytesPerNs() * horizonNs));
-        int roomyBytes = Math.max(Request.FIRST_CREDIT_BYTES, BitUtil.findNextPositivePowerOfTwo(allBytes));
+        int allBytes = burstBytes(2 * window.bytesPerNs() * horizonNs);
+        int roomyBytes = Math.max(Request.FIRST_CREDIT_BYTES, allBytes);
         ceilingBytes = (int) Math.min(
                 roomyBytes,
                 isOverloaded(nowNs)
-                        ? Math.max(burstBytes, neededBytes)
+                        ? Math.max(burstBytes, floorBytes)
                         : window.isNarrow() ? ceilingBytes : 2L * ceilingBytes);
     }
 

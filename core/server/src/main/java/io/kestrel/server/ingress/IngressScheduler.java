@@ -108,7 +108,7 @@ public final class IngressScheduler {
         roomLimit = roomEnd;
         limit = Math.min(bufferLimit, roomLimit);
         windowLimit = Math.min(limit, window.limit(commit));
-        fairQueue.poll(window, nowNs);
+        fairQueue.poll(window, nowNs >= standsAtNs, nowNs);
         publishLimits();
         isSharingFairly = nowNs >= standsAtNs
                 || window.isNarrow()

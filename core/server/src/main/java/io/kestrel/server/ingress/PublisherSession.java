@@ -212,7 +212,7 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         if (leadership == null || leadership.epoch != announcedEpoch) {
             return false;
         }
-        int bytes = Math.min(leadership.creditCeilingBytes, Math.min(account.creditBytes(), capShare.creditBytes()));
+        int bytes = Math.min(account.grantBytes(leadership.creditCeilingBytes), capShare.creditBytes());
         boolean isTentative = nowNs < creditDueNs && bytes >= Request.FIRST_CREDIT_BYTES;
         if (isTentative
                 || Math.abs(bytes - toldCreditBytes) <= toldCreditBytes / CREDIT_PRECISION

@@ -74,7 +74,7 @@ public final class SequencerPipe {
         if (queues[slot] == null) {
             queues[slot] = new SessionQueue(index, memory, queueBytes);
         }
-        queues[slot].account.setCredit(SessionAccount.UNLIMITED);
+        queues[slot].account.resetCredit();
         return queues[slot].account;
     }
 

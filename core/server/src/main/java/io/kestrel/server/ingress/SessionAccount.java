@@ -20,6 +20,8 @@ final class SessionAccount {
     private long knownTakenBytes;
 
     private volatile int creditBytes = UNLIMITED;
+    /** What the session's own rate needs. It may have that much, although others get less. */
+    private volatile int earnedBytes;
     /** How much had been forwarded when the last session ended. */
     private volatile long abandonedBytes;
 
@@ -67,6 +69,20 @@ final class SessionAccount {
     /** How much the session should have unanswered, as {@link io.kestrel.transport.Request#costBytes} counts. */
     int creditBytes() {
         return creditBytes;
+    }
+
+    /** For the lane: the credit to grant, if a session that has earned no more gets {@code usualBytes}. */
+    int grantBytes(int usualBytes) {
+        return Math.min(creditBytes, Math.max(usualBytes, earnedBytes));
+    }
+
+    void setEarned(int bytes) {
+        earnedBytes = bytes;
+    }
+
+    void resetCredit() {
+        creditBytes = UNLIMITED;
+        earnedBytes = 0;
     }
 
     void setCredit(int bytes) {

@@ -169,9 +169,10 @@ final class SessionQueue {
      * Ends an interval, and returns whether the session's queue is a standing one, as CoDel defines it: even the quickest
      * envelope waited longer than the target. After two such intervals the credit becomes what the session was served in
      * {@code horizonNs}. Two, because a stall of the cluster makes one, and says nothing of the rate that will follow.
+     * A session may have more than {@code usualBytes} only as far as its own rate needs that, and by doubling, as in slow start.
      */
     boolean adjustCredit(
-            long targetNs, long horizonNs, long floorBytes, boolean isBelowShare, boolean isOverloaded, long nowNs) {
+            long targetNs, long horizonNs, long floorBytes, int usualBytes, boolean isBelowShare, boolean isOverloaded, long nowNs) {
         int maxBytes = key.maxCreditBytes();
         int creditBytes = account.creditBytes();
         if (servedBytes == 0 && !isEmpty() && !isInBurst) {
@@ -190,9 +191,11 @@ final class SessionQueue {
             creditBytes = Math.min(maxBytes, creditBytes + creditBytes / (isBelowShare || !isOverloaded ? 4 : 16));
         }
         account.setCredit(creditBytes);
+        int earnedBytes = (int) Math.min(bytesPerNs * 2 * horizonNs, 2.0 * account.grantBytes(usualBytes));
+        account.setEarned(earnedBytes > usualBytes ? earnedBytes : 0);
         startMeasuring(nowNs);
         hadStandingQueue = hasStandingQueue;
-        isMeasured = !isEmpty() || hasStandingQueue || creditBytes < maxBytes;
+        isMeasured = !isEmpty() || hasStandingQueue || creditBytes < maxBytes || earnedBytes > usualBytes;
         return isBacklogged;
     }
 }

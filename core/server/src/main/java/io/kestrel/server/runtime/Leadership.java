@@ -22,7 +22,7 @@ public final class Leadership {
     public final History history;
     public final GatewayReports gateways = new GatewayReports();
     private final AtomicLongArray positions = new AtomicLongArray(48);
-    /** The most credit that any session should have. */
+    /** The most credit for a session whose own rate has not earned it more. */
     public volatile int creditCeilingBytes = Request.FIRST_CREDIT_BYTES;
     /** The keys' caps in bytes a second, by newest ID. The map is replaced, and never changed. */
     public volatile Map<Long, Long> caps = Map.of();
