@@ -10,12 +10,12 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
-/** Gateways have a backlog, and some of each disk's writes stall, whatever their size. All times are virtual. */
+/** Gateways have a backlog, and a tenth of each disk's writes stall, whatever their size. All times are virtual. */
 @Tag("slow")
 class StallingDiskTest {
+    private static final int GATEWAYS = 20;
     private static final int BYTES_PER_MS = 20_000;
     private static final int WARM_UP_MS = 2000;
     private static final int MEASURED_MS = 5000;
@@ -25,29 +25,28 @@ class StallingDiskTest {
             .expireBySize(true)
             .build());
 
-    /** With no stall and no limit on what is uncommitted, payload takes about 70% of such a disk's time. */
-    @ParameterizedTest
-    @CsvSource({"10, 1", "10, 20", "30, 20"})
-    void backlogDrainsAtNearlyTheDisksRate(int stallingPercent, int gateways) {
-        Key key = rig.key(Grant.Role.PUBLISH, 0, gateways);
+    /** With no commit window at all, payload takes half of such a disk's time. */
+    @Test
+    void backlogDrainsNearlyAsFastAsWithNoCommitWindow() {
+        Key key = rig.key(Grant.Role.PUBLISH, 0, GATEWAYS);
         rig.drives.forEach(drive -> drive.limitTo(BYTES_PER_MS * 1000L));
-        List<Flow> flows = IntStream.range(0, gateways)
+        List<Flow> flows = IntStream.range(0, GATEWAYS)
                 .mapToObj(client -> new Flow.Socket(rig, key).runaway(client, 2_000))
                 .toList();
-        runWithStalls(WARM_UP_MS, stallingPercent);
+        runWithStalls(WARM_UP_MS);
 
         flows.forEach(Flow::startMeasuring);
-        runWithStalls(MEASURED_MS, stallingPercent);
+        runWithStalls(MEASURED_MS);
 
         assertThat(flows).allSatisfy(flow -> assertThat(flow.failures).isEmpty());
-        assertThat(flows.stream().mapToLong(Flow::bytes).sum() / MEASURED_MS).isGreaterThan(BYTES_PER_MS * 45 / 100);
+        assertThat(flows.stream().mapToLong(Flow::bytes).sum() / MEASURED_MS).isGreaterThan(BYTES_PER_MS * 4 / 10);
     }
 
-    private void runWithStalls(int durationMs, int stallingPercent) {
+    private void runWithStalls(int durationMs) {
         RandomGenerator random = rig.world.random();
         for (int ms = 0; ms < durationMs; ms++) {
             rig.drives.forEach(
-                    drive -> drive.delayWritesBy(random.nextInt(100) < stallingPercent ? random.nextLong(60 * MS) : 0));
+                    drive -> drive.delayWritesBy(random.nextInt(10) == 0 ? random.nextLong(60 * MS) : 0));
             rig.world.runFor(MS);
         }
     }

@@ -6,7 +6,6 @@ import io.kestrel.consensus.Election;
 import io.kestrel.consensus.FollowerProgress;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.LogEnd;
-import io.kestrel.consensus.LoggedExpiry;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Quorum;
@@ -22,7 +21,6 @@ import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.ColdTierCheck;
 import io.kestrel.server.replica.Replica;
-import io.kestrel.server.retention.ExpiryProposer;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.sequencer.EventWriter;
@@ -32,8 +30,6 @@ import io.kestrel.server.status.StatusService;
 import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.HeartbeatEncoder;
-import io.kestrel.transport.wire.MatchEncoder;
-import io.kestrel.transport.wire.ProbeDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -47,26 +43,16 @@ import org.slf4j.LoggerFactory;
  */
 final class Leader implements StatusService.ReadIndex {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
-    private static final int HEARTBEATS_PER_TIMEOUT = 6;
     private static final int TIMEOUTS_WITHOUT_MAJORITY = 4;
     private static final int TIMEOUTS_WITHOUT_ADMISSION = 20;
-    private static final long MIN_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
-    /** A live subscriber's start waits for about three heartbeats, however long the election timeout is. */
-    private static final long MAX_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
-
     private static final long STAMP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long IN_TOUCH_NS = TimeUnit.SECONDS.toNanos(2);
-    /** Several rounds of the questions by which a member's size limit is learned. */
-    private static final long LIMIT_OVERDUE_NS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(1);
-
     final LeaderMembers members;
     final LeaderAdmin admin;
+    final LeaderMatches matches;
 
     private final NodeContext node;
     private final Replica replica;
-    private final Retention.Custody custody;
     private final ColdTierCheck coldTierCheck;
     private final PeerChannel peers;
     private final Election election;
@@ -82,23 +68,19 @@ final class Leader implements StatusService.ReadIndex {
     private final Runnable[] progressSignals;
     private final LeadershipTransfer handover;
     private final long timeoutNs;
-    private final long electedNs;
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
     private final FollowerLink[] links;
     private final LeaderAdmissions admissions;
+    private final HeartbeatPace pace;
     private final LeaderLease lease;
     private final LeaderClockSync clockSync;
     private final Retention retention;
-    private final ExpiryProposer expiry;
+    private final LeaderExpiry expiry;
 
     private long wantedStampNs = Long.MIN_VALUE;
     private long stampDueNs = Long.MIN_VALUE;
     private boolean isOpen;
-    private long heartbeatNs;
-    private long heartbeatDueNs = Long.MIN_VALUE;
     private long eventDueNs = Long.MAX_VALUE;
-    private long heldUpNs;
-    private long warningDueNs = Long.MIN_VALUE;
 
     Leader(
             NodeContext node,
@@ -117,19 +99,14 @@ final class Leader implements StatusService.ReadIndex {
         this.replica = parts.replica();
         replica.dater.onElected(replica.end(), logClock.owedGapNs());
         this.retention = parts.retention();
-        this.custody = parts.custody();
-        this.expiry = parts.expiry();
         this.sequencerPipes = parts.sequencerPipes();
         this.replicators = parts.replicators();
         this.progressSignals = new Runnable[replicators.length];
-        for (int i = 0; i < replicators.length; i++) {
-            progressSignals[i] = replicators[i].progressSignal;
-        }
+        Arrays.setAll(progressSignals, i -> replicators[i].progressSignal);
         this.coldTierCheck = parts.coldTierCheck();
         this.peers = peers;
         this.election = election;
         this.timeoutNs = node.settings().electionTimeoutNs();
-        this.electedNs = nowNs;
         int epoch = election.epoch();
         if (replica.end() == 0) {
             boolean isFounding = replica.history().id() == 0;
@@ -145,6 +122,7 @@ final class Leader implements StatusService.ReadIndex {
         // The lanes call the gateways while the rest is built. What those resend waits in the pipes.
         announce(leadership);
         this.quorum = new Quorum(node.slot(), node.members(), unanimous, nowNs + 2 * election.patienceNs());
+        this.pace = new HeartbeatPace(node, quorum, leadership);
         this.handover = new LeadershipTransfer(node, parts, peers, quorum, epoch);
         this.room = new QuorumSpace(node, parts.retention(), quorum);
         this.sequencer = new Sequencer(
@@ -157,8 +135,10 @@ final class Leader implements StatusService.ReadIndex {
                 handover::onOperatorsRequest);
         this.events = new EventWriter(node, replica, sequencerPipes, sequencer, leadership.gateways, quorum, clock);
         this.admissions = new LeaderAdmissions(node, replica, election, quorum, this::seekConfirmation);
-        this.members = new LeaderMembers(node, parts.members(), election, quorum, leadership, this::appendMembers);
+        this.expiry = new LeaderExpiry(node, parts, quorum, this::appendForOperator);
+        this.members = new LeaderMembers(node, parts.members(), election, quorum, leadership, expiry::appendMembers);
         this.admin = new LeaderAdmin(node, replica.replicatedState, quorum, this, this::appendForOperator);
+        this.matches = new LeaderMatches(node, parts, peers, epoch);
         this.lease = new LeaderLease(node, replica, quorum);
         this.clockSync = new LeaderClockSync(node, replica, clock, logClock, nowNs);
         clock.compare(replica.chain.timeNs());
@@ -190,8 +170,7 @@ final class Leader implements StatusService.ReadIndex {
         retention.holdForCopyFrom(Long.MAX_VALUE);
         sequencer.close();
         announce(null);
-        warningDueNs = Long.MIN_VALUE;
-        warnIfHeldUp(node.nowNs());
+        pace.onResigned();
     }
 
     void handOver(long nowNs) {
@@ -200,7 +179,7 @@ final class Leader implements StatusService.ReadIndex {
 
     void onStall(long stallNs) {
         quorum.onStall(stallNs);
-        heldUpNs = Math.max(heldUpNs, stallNs);
+        pace.onStall(stallNs);
     }
 
     @Override
@@ -215,7 +194,7 @@ final class Leader implements StatusService.ReadIndex {
 
     @Override
     public void seekConfirmation() {
-        heartbeatDueNs = Math.min(heartbeatDueNs, heartbeatNs + MIN_HEARTBEAT_GAP_NS);
+        pace.beatSoonAfter(Long.MAX_VALUE);
     }
 
     /** The end is settled once a later stamp is committed, as stamps never go back. A quiet stream gets a marker for that. */
@@ -250,7 +229,7 @@ final class Leader implements StatusService.ReadIndex {
             admin.onReport(sender, peers.wire.commonVersion());
         }
         if (report.wantsHeartbeat() != 0) {
-            heartbeatDueNs = Math.min(heartbeatDueNs, nowNs);
+            pace.beatBy(nowNs);
         }
         clockSync.onReport(report, isOfPresentIncarnation);
         if (replica.dater.followed.awaitsAnswer()) {
@@ -263,33 +242,6 @@ final class Leader implements StatusService.ReadIndex {
         progress.setPeersHeard(report.peersHeard());
         room.onReport(sender, report.roomEnd(), replica.end(), nowNs);
         link.delay.onFeedback(report.heartbeatQueueNs(), nowNs);
-    }
-
-    void onProbe(ProbeDecoder probe) {
-        sendMatch(MemberList.slotOf(probe.sender()), probe.token(), probe.lastEpoch());
-    }
-
-    /**
-     * Says where this log parts from one that ends in that epoch. The oldest segment is the next to be recycled, so a fresh copy
-     * skips a few that the cold tier holds.
-     */
-    private void sendMatch(int follower, long token, int lastEpoch) {
-        long oldest = replica.oldest();
-        long skippedEnd = Math.max(oldest, retention.soonDueEnd());
-        LogEnd shared = replica.replicatedState.epochs().through(lastEpoch, replica.end());
-        long knownFrom = Math.min(replica.replicatedState.epochs().table().start(), replica.end());
-        peers.wire
-                .begin(new MatchEncoder())
-                .streamId(replica.replicatedState.streamId())
-                .sender(node.id())
-                .epoch(leadership.epoch)
-                .token(token)
-                .sharedEnd(shared.epoch() == 0 ? knownFrom : shared.position())
-                .oldest(oldest)
-                .freshStart(oldest > 0 ? custody.skippableEnd(oldest, skippedEnd) : 0)
-                .sharedEpoch(shared.epoch())
-                .anchored(Wire.flag(custody.sealedEnd() >= oldest));
-        peers.send(follower);
     }
 
     /**
@@ -305,7 +257,7 @@ final class Leader implements StatusService.ReadIndex {
         beat(nowNs);
         for (int peer = 0; peer < Membership.SLOTS; peer++) {
             if (peer != node.slot() && node.members().isMember(peer)) {
-                sendMatch(peer, LogMatcher.UNASKED, inherited.epoch());
+                matches.send(peer, LogMatcher.UNASKED, inherited.epoch());
             }
         }
         peers.socket.flush();
@@ -316,47 +268,6 @@ final class Leader implements StatusService.ReadIndex {
         return !handover.isUnderWay()
                 && coldTierCheck.letsClientsIn(replica.end())
                 && sequencer.appendForOperator(record);
-    }
-
-    /** A new member keeps nothing until it says otherwise, so no reader waits for one that has never run. */
-    private boolean appendMembers(MemberList list) {
-        LoggedExpiry logged = replica.replicatedState.expiry();
-        int newest = list.nextId() - 1;
-        boolean adds = list.contains(newest) && node.members().slotOfId(newest) < 0;
-        return !(adds && logged.isChanging())
-                && appendForOperator(appender -> {
-                    if (adds) {
-                        logged.append(appender, logged.inForce().withSizeLimit(newest, 0));
-                    }
-                    replica.replicatedState.members().append(appender, list);
-                });
-    }
-
-    private void appendExpiryIfDue(long nowNs) {
-        LoggedExpiry logged = replica.replicatedState.expiry();
-        if (!hasCommitted() || logged.isChanging()) {
-            return;
-        }
-        LoggedExpiry.State proposed = expiry.take();
-        LoggedExpiry.State next = proposed != null ? proposed : withoutOverdueLimit(logged.inForce(), nowNs);
-        if (next != null) {
-            appendForOperator(appender -> logged.append(appender, next));
-        }
-    }
-
-    /** A new member that goes on taking the log, and does not say how much it keeps, may keep it all. Null if none does. */
-    private LoggedExpiry.State withoutOverdueLimit(LoggedExpiry.State logged, long nowNs) {
-        for (int slot = 0; slot < Membership.SLOTS; slot++) {
-            if (node.members().isMember(slot)
-                    && logged.keepsNothing(node.members().idAt(slot))) {
-                FollowerProgress progress = quorum.progress(slot);
-                long ranNs = slot == node.slot() ? nowNs - electedNs : progress.reportedForNs();
-                if (progress.durable() > 0 && ranNs > LIMIT_OVERDUE_NS) {
-                    return logged.withoutSizeLimit(node.members().idAt(slot));
-                }
-            }
-        }
-        return null;
     }
 
     private void appendMarkerIfNeeded() {
@@ -396,15 +307,16 @@ final class Leader implements StatusService.ReadIndex {
         }
         confirmDenials(nowNs);
         handover.poll(nowNs);
-        if (nowNs >= heartbeatDueNs) {
+        if (nowNs >= pace.dueNs()) {
             beat(nowNs);
-            warnIfHeldUp(nowNs);
+            peers.socket.flush();
+            pace.warnIfHeldUp(nowNs);
         }
         return work;
     }
 
     long dueNs() {
-        return Math.min(heartbeatDueNs, eventDueNs);
+        return Math.min(pace.dueNs(), eventDueNs);
     }
 
     /** A denial waits for a majority's answers to a heartbeat that is later than its ruling. */
@@ -412,9 +324,7 @@ final class Leader implements StatusService.ReadIndex {
         long deniedNs = sequencer.unconfirmedDenialNs();
         if (deniedNs != Long.MIN_VALUE) {
             sequencer.onConfirmed(confirmedNs(nowNs));
-            if (heartbeatNs <= deniedNs) {
-                seekConfirmation();
-            }
+            pace.beatSoonAfter(deniedNs);
         }
     }
 
@@ -454,24 +364,8 @@ final class Leader implements StatusService.ReadIndex {
         return 1;
     }
 
-    /** A bit for each voter that has synced nothing beyond the commit position. The next commit waits for one of them. */
-    private long awaitedNodes() {
-        long awaited = 0;
-        for (int id = 0; id < Membership.SLOTS; id++) {
-            awaited |= node.members().isVoter(id) && quorum.durable(id) <= leadership.commit() ? 1L << id : 0;
-        }
-        return awaited;
-    }
-
     private void beat(long nowNs) {
-        long gapNs = Math.min(MAX_HEARTBEAT_GAP_NS, timeoutNs / HEARTBEATS_PER_TIMEOUT);
-        // A heartbeat that was brought forward may have been due in the past, so lateness goes by the regular gap.
-        node.counters()
-                .traces()
-                .commitWaits()
-                .onHeartbeat(heartbeatNs + gapNs, nowNs, leadership.commit(), awaitedNodes());
-        heartbeatNs = nowNs;
-        heartbeatDueNs = nowNs + gapNs;
+        pace.onBeat(nowNs);
         if (quorum.heardNs(nowNs) < nowNs - TIMEOUTS_WITHOUT_MAJORITY * timeoutNs) {
             LOG.warn("Node {} gives up epoch {}: no majority in good standing answers", node.id(), leadership.epoch);
             node.counters().increment(Counter.QUORUMS_LOST);
@@ -486,7 +380,9 @@ final class Leader implements StatusService.ReadIndex {
 
         quorum.onHeartbeat(nowNs);
         members.review(nowNs);
-        appendExpiryIfDue(nowNs);
+        if (hasCommitted()) {
+            expiry.appendIfDue(nowNs);
+        }
         lease.renew(confirmedNs(nowNs), nowNs);
         clockSync.review(nowNs);
         sequencer.setTimestampsUncertain(clockSync.areTimestampsUncertain());
@@ -537,19 +433,6 @@ final class Leader implements StatusService.ReadIndex {
         if (follower.checkStalled() && quorum.isHeardSince(peer, nowNs - timeoutNs)) {
             replica.requireIntactAt(follower.durable());
         }
-    }
-
-    /** After the heartbeat, and seldom, as writing to the log may itself hold this thread up. */
-    private void warnIfHeldUp(long nowNs) {
-        if (heldUpNs >= timeoutNs && nowNs >= warningDueNs) {
-            warningDueNs = nowNs + WARNING_GAP_NS;
-            peers.socket.flush();
-            LOG.warn(
-                    "Node {} was held up for {} ms while it led, which may cost it the lead",
-                    node.id(),
-                    TimeUnit.NANOSECONDS.toMillis(heldUpNs));
-        }
-        heldUpNs = 0;
     }
 
     private void announce(Leadership current) {

@@ -158,7 +158,7 @@ final class PeerDispatcher implements Socket.Listener {
         ProbeDecoder probe = new ProbeDecoder();
         boolean understood = wire.read(probe);
         if (understood) {
-            roles.leader().onProbe(probe);
+            roles.leader().matches.onProbe(probe);
         }
         return understood;
     }
