@@ -45,8 +45,7 @@ class StallingDiskTest {
     private void runWithStalls(int durationMs) {
         RandomGenerator random = rig.world.random();
         for (int ms = 0; ms < durationMs; ms++) {
-            rig.drives.forEach(
-                    drive -> drive.delayWritesBy(random.nextInt(10) == 0 ? random.nextLong(60 * MS) : 0));
+            rig.drives.forEach(drive -> drive.delayWritesBy(random.nextInt(10) == 0 ? random.nextLong(60 * MS) : 0));
             rig.world.runFor(MS);
         }
     }

@@ -172,7 +172,13 @@ final class SessionQueue {
      * A session may have more than {@code usualBytes} only as far as its own rate needs that, and by doubling, as in slow start.
      */
     boolean adjustCredit(
-            long targetNs, long horizonNs, long floorBytes, int usualBytes, boolean isBelowShare, boolean isOverloaded, long nowNs) {
+            long targetNs,
+            long horizonNs,
+            long floorBytes,
+            int usualBytes,
+            boolean isBelowShare,
+            boolean isOverloaded,
+            long nowNs) {
         int maxBytes = key.maxCreditBytes();
         int creditBytes = account.creditBytes();
         if (servedBytes == 0 && !isEmpty() && !isInBurst) {

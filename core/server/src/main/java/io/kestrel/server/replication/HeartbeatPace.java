@@ -55,10 +55,7 @@ final class HeartbeatPace {
     void onBeat(long nowNs) {
         long gapNs = Math.min(MAX_HEARTBEAT_GAP_NS, timeoutNs / HEARTBEATS_PER_TIMEOUT);
         // A heartbeat that was brought forward may have been due in the past, so lateness goes by the regular gap.
-        node.counters()
-                .traces()
-                .commitWaits()
-                .onHeartbeat(beatNs + gapNs, nowNs, leadership.commit(), awaitedNodes());
+        node.counters().traces().commitWaits().onHeartbeat(beatNs + gapNs, nowNs, leadership.commit(), awaitedNodes());
         beatNs = nowNs;
         dueNs = nowNs + gapNs;
     }

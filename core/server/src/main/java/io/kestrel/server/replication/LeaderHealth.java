@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A follower's judgment of a leader that is alive: whether it serves. It does not while it hears none of this follower's reports,
  * while its log waits to be committed and it gives this follower nothing to do, or while most of the publishers that reach this
- * follower do not reach it. The first is as urgent as a silence, and the others must last.
+ * follower do not reach it. The first counts as silence at once, unless data still comes: a queue on the leader's
+ * link delays its echoes too. The others must last.
  *
  * <p>A follower that finds so only starts and grants trials (pre-votes), and goes on following. So the leader is replaced just if
  * a majority finds the same and can talk without it. Slow disks or links, a catch-up or a lack of room keep the followers busy,
@@ -25,6 +26,8 @@ final class LeaderHealth {
     private static final long NEVER = Long.MAX_VALUE;
     /** Reports are repeated while the leader does not hear them, so that a lossy link does not pass for a cut one. */
     private static final long REPEAT_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** An echo gets most of the gap between two heartbeats, since those that a queue has held up come in a bunch. */
+    private static final int ECHOES_PER_TIMEOUT = 8;
 
     private final NodeContext node;
     private final Election election;
@@ -36,10 +39,10 @@ final class LeaderHealth {
     private long received = -1;
     private long idleSinceNs = NEVER;
     private boolean isFailing;
-    /** The time of the last report that the leader has heard, and whether one has left since the heartbeat that said so. */
+    /** The time of the last report that the leader has heard, and when the first one left after the heartbeat that said so. */
     private long echoNs;
 
-    private boolean awaitsEcho;
+    private long awaitsEchoSinceNs = NEVER;
     private boolean isUnheard;
     private long repeatDueNs;
     private long repeatsEndNs;
@@ -55,7 +58,7 @@ final class LeaderHealth {
 
     /** Tells the election that the leader is alive, and whether it serves. */
     void onSignOfLife(long nowNs) {
-        if (isFailing || isUnheard) {
+        if (isFailing) {
             election.onFailingLeader(nowNs);
         } else {
             election.onLeader(leader, nowNs);
@@ -63,7 +66,7 @@ final class LeaderHealth {
     }
 
     void onReport(long nowNs) {
-        awaitsEcho = true;
+        awaitsEchoSinceNs = Math.min(awaitsEchoSinceNs, nowNs);
         repeatDueNs = nowNs + REPEAT_NS;
     }
 
@@ -74,10 +77,11 @@ final class LeaderHealth {
 
     /** @param isHeldUp whether this follower waits for its own disk, or for room */
     void onHeartbeat(HeartbeatDecoder heartbeat, long nowReceived, boolean isHeldUp, long nowNs) {
-        isUnheard = awaitsEcho && heartbeat.reportEchoNs() == echoNs;
-        awaitsEcho = isUnheard;
+        long timeoutNs = node.settings().electionTimeoutNs();
+        awaitsEchoSinceNs = heartbeat.reportEchoNs() == echoNs ? awaitsEchoSinceNs : NEVER;
+        isUnheard = awaitsEchoSinceNs < nowNs - timeoutNs / ECHOES_PER_TIMEOUT;
         echoNs = heartbeat.reportEchoNs();
-        repeatsEndNs = isUnheard ? repeatsEndNs : nowNs + node.settings().electionTimeoutNs();
+        repeatsEndNs = isUnheard ? repeatsEndNs : nowNs + timeoutNs;
         boolean wasFailing = isFailing;
         // Publishers are counted by their keys, so that no single one outweighs another.
         int keys = ConnectedKeys.count(sequencerPipes, nowNs);
@@ -98,6 +102,10 @@ final class LeaderHealth {
                     heartbeat.keysInTouch(),
                     keys);
         }
-        onSignOfLife(nowNs);
+        if (isUnheard) {
+            election.onFailingLeader(nowNs);
+        } else {
+            onSignOfLife(nowNs);
+        }
     }
 }
