@@ -58,7 +58,7 @@ final class LeaderExpiry {
         LoggedExpiry.State proposed = proposer.take();
         LoggedExpiry.State next = proposed != null ? proposed : withoutOverdueLimit(logged.inForce(), nowNs);
         if (next != null) {
-            log.test(appender -> logged.append(appender, next));
+            boolean _ = log.test(appender -> logged.append(appender, next));
         }
     }
 
