@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 public enum Setting {
     SEGMENT(0, Settings::segmentBytes),
     TERMS(1, Settings::terms),
-    MTU(2, Settings::mtu),
+    MTU(2, Settings::usualMtu),
     ELECTION_TIMEOUT(3, Settings::electionTimeoutNs),
     LANES(4, Settings::lanes),
     SPIN(5, Settings::spinNs),

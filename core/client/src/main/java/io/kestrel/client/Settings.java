@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.log.Geometry;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Impairment;
+import io.kestrel.transport.Wire;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +14,7 @@ import java.util.stream.Collectors;
  *
  * @param segmentBytes the size of a segment and of a term; a power of two
  * @param terms how many term buffers a node keeps; a power of two, at least 4
- * @param mtu the largest IP packet to send
+ * @param mtu the largest IP packet to send, or {@link #AUTO_MTU}
  * @param electionTimeoutNs how long a leader may be silent
  * @param lanes how many threads take in publishers' datagrams
  * @param spinNs how long a thread that has just moved messages spins before it sleeps, unless another thread is starved of a core. That
@@ -72,7 +73,11 @@ public record Settings(
         Map<Long, Long> keyBytesPerSecond) {
     public static final long DEFAULT_BEHIND_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_BACKGROUND_TICK_NS = TimeUnit.MILLISECONDS.toNanos(30);
-    private static final int IP_AND_UDP_HEADER_BYTES = 28;
+    /** Ethernet's 1,500 bytes, except that a leader sends its log in packets of up to 9,000 where it finds that they pass. */
+    public static final int AUTO_MTU = 0;
+
+    private static final int USUAL_MTU = 1500;
+    private static final int JUMBO_MTU = 9000;
 
     /**
      * The cold tier. With one, nothing expires by size.
@@ -121,7 +126,7 @@ public record Settings(
         return new Settings(
                 64 << 20,
                 4,
-                1500,
+                AUTO_MTU,
                 TimeUnit.MILLISECONDS.toNanos(cores >= 8 ? 30 : 100),
                 Math.clamp(cores / 5, cores >= 4 ? 2 : 1, 6),
                 cores >= 16 ? TimeUnit.MILLISECONDS.toNanos(1) : 0,
@@ -165,7 +170,17 @@ public record Settings(
         return Geometry.of(segmentBytes);
     }
 
+    /** The MTU that every path is taken to have. */
+    int usualMtu() {
+        return mtu == AUTO_MTU ? USUAL_MTU : mtu;
+    }
+
     public int datagramBytes() {
-        return mtu - IP_AND_UDP_HEADER_BYTES;
+        return usualMtu() - Wire.IP_AND_UDP_HEADER_BYTES;
+    }
+
+    /** The longest datagram in which a leader may try to send its log. */
+    public int replicationDatagramBytes() {
+        return (mtu == AUTO_MTU ? JUMBO_MTU : mtu) - Wire.IP_AND_UDP_HEADER_BYTES;
     }
 }

@@ -18,6 +18,11 @@ public interface Network extends AutoCloseable {
         throw new UnsupportedOperationException("this network cannot share a port");
     }
 
+    /** The longest IP packet that this host would send to that address in one piece, or 0 if it does not say. It takes some microseconds. */
+    default int routeMtu(long to) {
+        return 0;
+    }
+
     /**
      * For a thread with many sockets: asks once which of them have datagrams. After the first call, receiving from a
      * socket that neither this nor {@link #await} found ready costs nothing and yields nothing.

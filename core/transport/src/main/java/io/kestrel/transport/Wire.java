@@ -27,6 +27,8 @@ public final class Wire {
     /** Between nodes, a datagram has the challenge that it echoes, and a salt or else a number. */
     public static final int TRAILER_BYTES = 2 * Long.BYTES;
 
+    public static final int IP_AND_UDP_HEADER_BYTES = 28;
+
     /** At the least MTU of IPv4. */
     public static final int MIN_DATAGRAM_BYTES = 548;
     /** At Ethernet's MTU. So much is taken whatever the setting, as an inquiry has no handshake in which to agree on less. */
@@ -67,6 +69,11 @@ public final class Wire {
         this(host.encryption(), datagramBytes, VersionRange.CURRENT);
     }
 
+    /** For an end that takes longer datagrams than it sends. */
+    public Wire(Host host, int datagramBytes, int takenBytes) {
+        this(host.encryption(), datagramBytes, takenBytes, VersionRange.CURRENT);
+    }
+
     /** For a test or a tool that has no {@link Host}. It has no source of salts, so it can only shake hands and use sessions. */
     public Wire(int datagramBytes) {
         this(new Encryption(JdkAesGcm::new, null), datagramBytes, VersionRange.CURRENT);
@@ -74,10 +81,14 @@ public final class Wire {
 
     /** With another range than {@link VersionRange#CURRENT}, this stands in for another build. */
     public Wire(Encryption encryption, int datagramBytes, VersionRange versions) {
+        this(encryption, datagramBytes, datagramBytes, versions);
+    }
+
+    private Wire(Encryption encryption, int datagramBytes, int takenBytes, VersionRange versions) {
         this.versions = versions;
         this.datagramBytes = datagramBytes;
         this.out = new UnsafeBuffer(ByteBuffer.allocateDirect(datagramBytes));
-        this.maxReceivedBytes = Math.max(datagramBytes, USUAL_DATAGRAM_BYTES);
+        this.maxReceivedBytes = Math.max(takenBytes, USUAL_DATAGRAM_BYTES);
         this.protector = new Protector(encryption, datagramBytes, maxReceivedBytes);
     }
 

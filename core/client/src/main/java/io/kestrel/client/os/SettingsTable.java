@@ -24,6 +24,7 @@ final class SettingsTable {
     private static final long MILLISECOND_NS = 1_000_000;
     private static final long MINUTE_NS = 60_000 * MILLISECOND_NS;
     private static final String UNLIMITED = "unlimited";
+    private static final String AUTO = "auto";
 
     private final Map<String, String> values;
 
@@ -41,7 +42,7 @@ final class SettingsTable {
         Map<String, String> all = new LinkedHashMap<>();
         all.put("segment", Quantities.formatBytes(settings.segmentBytes()));
         all.put("terms", String.valueOf(settings.terms()));
-        all.put("mtu", String.valueOf(settings.mtu()));
+        all.put("mtu", settings.mtu() == Settings.AUTO_MTU ? AUTO : String.valueOf(settings.mtu()));
         all.put("election_timeout", Quantities.formatDuration(settings.electionTimeoutNs()));
         all.put("lanes", String.valueOf(settings.lanes()));
         all.put("spin", Quantities.formatDuration(settings.spinNs()));
@@ -112,7 +113,7 @@ final class SettingsTable {
         return new Settings(
                 powerOfTwo("segment", size("segment", MIB, 256 * MIB)),
                 powerOfTwo("terms", count("terms", 4, 1024)),
-                count("mtu", 576, 65_000),
+                mtu(),
                 duration("election_timeout", 5 * MILLISECOND_NS, MINUTE_NS),
                 count("lanes", 1, Cluster.MAX_LANES),
                 duration("spin", 0, 1440 * MINUTE_NS),
@@ -185,6 +186,11 @@ final class SettingsTable {
                 parts[1] <= 255 && parts[2] <= 255 && parts[3] <= 248 && parts[4] >= 1 && parts[4] <= 0xFFFF,
                 complaint);
         return Address.of(parts[0] << 24 | parts[1] << 16 | parts[2] << 8 | parts[3], parts[4]);
+    }
+
+    private int mtu() {
+        limits.put("mtu", "576 to 65000, or auto");
+        return values.get("mtu").equals(AUTO) ? Settings.AUTO_MTU : count("mtu", 576, 65_000);
     }
 
     private long retentionNs() {

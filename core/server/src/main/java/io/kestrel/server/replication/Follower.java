@@ -362,7 +362,7 @@ final class Follower {
                 .echoNs(echoNs)
                 .window(stage == Stage.LIVE ? (int) (limit() - toldReceived) : 0)
                 .flow(flow)
-                .datagramBytes(peers.wire.datagramBytes());
+                .datagramBytes(node.settings().replicationDatagramBytes());
         receiveWindow.writeGaps(peers.wire, nowNs);
         peers.send(leader, replicatorAddress, peers.key);
     }

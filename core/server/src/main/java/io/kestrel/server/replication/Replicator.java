@@ -10,6 +10,7 @@ import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.JumboFrames;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.ReplayWindow;
 import io.kestrel.transport.SendWindow;
@@ -67,6 +68,7 @@ public final class Replicator implements Worker, SendWindow.Source {
     private final PeerChallenges challenges;
 
     private final SendWindow sendWindow = new SendWindow();
+    private final JumboFrames jumbo = new JumboFrames(this::routePayloadBytes);
     private final Socket.Listener receiver = this::onDatagram;
     private final ReplicateEncoder replicate = new ReplicateEncoder();
     private final WantDecoder want = new WantDecoder();
@@ -88,8 +90,10 @@ public final class Replicator implements Worker, SendWindow.Source {
     /** The follower's number for the flow; 0 if it has asked for none. */
     private int flow;
 
-    private int payloadBytes;
-    private int burstBytes;
+    /** The longest datagram that both ends take, and how much of any datagram is not the stream. */
+    private int agreedBytes;
+
+    private int overheadBytes;
 
     private long nowNs;
     private long commit;
@@ -114,7 +118,7 @@ public final class Replicator implements Worker, SendWindow.Source {
             }
         };
         this.socket = node.open(network, node.cluster().replicatorAddress(node.id(), follower));
-        this.wire = new Wire(node.host(), node.settings().datagramBytes());
+        this.wire = new Wire(node.host(), node.settings().replicationDatagramBytes());
         this.history = storage.history();
         this.key = PeerChannel.key(node, history);
         this.challenges = challenges;
@@ -189,7 +193,7 @@ public final class Replicator implements Worker, SendWindow.Source {
                 .epoch(leadership.epoch)
                 .position(position)
                 .commit(commit);
-        int bytes = Math.min(maxBytes, payloadBytes);
+        int bytes = position < sendWindow.sent() ? Math.min(maxBytes, jumbo.usualBytes()) : jumbo.take(position, maxBytes, nowNs);
         if ((bytes > 0 && !terms.copy(position, wire.out(), wire.extend(bytes), bytes))
                 || announced != leadership
                 || node.members().isLeaving(follower)) {
@@ -228,7 +232,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         sendWindow.pace(node.members().isVoter(follower) ? 0 : leastRoundTripNs, nowNs);
         int bytes = 0;
         if (sendWindow.needsRepair()) {
-            bytes = sendWindow.repair(burstBytes, this);
+            bytes = sendWindow.repair(burstOf(jumbo.usualBytes()), this);
             node.counters().add(Counter.REPAIR_BYTES_SENT, bytes);
         }
         // A follower that trails is not held by the commit window, and would keep the queue of a full link long for
@@ -247,6 +251,7 @@ public final class Replicator implements Worker, SendWindow.Source {
     /** No commit waits for a standby, so on a full link it gets what the voters and the publishers leave, as a relay does. */
     private int advanceStandby() {
         long end = leadership.end();
+        int burstBytes = burstOf(jumbo.provenBytes());
         if (sendWindow.sendable(end) == 0
                 || !MeteredSocket.leavesHost(socket, node.cluster().peerAddress(follower))) {
             return sendWindow.advance(end, burstBytes, this);
@@ -260,8 +265,19 @@ public final class Replicator implements Worker, SendWindow.Source {
 
     /** The bytes are in the sequencer's cache. Fetching a whole burst at once is quicker than one datagram's between two tags. */
     private int advanceVoter(long end) {
+        int burstBytes = burstOf(jumbo.provenBytes());
         prefetched += terms.ring().prefetch(sendWindow.sent(), Math.min(burstBytes, sendWindow.sendable(end)));
         return sendWindow.advance(end, burstBytes, this);
+    }
+
+    /** As many whole datagrams as cross the kernel in one run. */
+    private static int burstOf(int payloadBytes) {
+        return Math.clamp(BURST_BYTES / payloadBytes, 1, BURST_DATAGRAMS) * payloadBytes;
+    }
+
+    private int routePayloadBytes() {
+        int routeBytes = network.routeMtu(node.cluster().peerAddress(follower)) - Wire.IP_AND_UDP_HEADER_BYTES;
+        return Math.min(agreedBytes, routeBytes) - overheadBytes;
     }
 
     /** A datagram without bytes says how far the log has been sent and committed; more rarely, the longer in vain. */
@@ -304,14 +320,17 @@ public final class Replicator implements Worker, SendWindow.Source {
             flow = want.flow();
             sendWindow.restartAt(want.received());
             wire.begin(replicate);
-            payloadBytes = wire.roomWithin(wire.agreeOn(want.datagramBytes())) - Wire.TRAILER_BYTES;
-            sendWindow.setDatagramBytes(payloadBytes);
-            burstBytes = Math.clamp(BURST_BYTES / payloadBytes, 1, BURST_DATAGRAMS) * payloadBytes;
+            agreedBytes = wire.agreeOn(want.datagramBytes());
+            overheadBytes = agreedBytes - wire.roomWithin(agreedBytes) + Wire.TRAILER_BYTES;
+            jumbo.restart(Math.min(agreedBytes, node.settings().datagramBytes()) - overheadBytes);
+            sendWindow.setDatagramBytes(jumbo.usualBytes());
         }
         if (want.flow() == flow) {
             heardNs = nowNs;
             sendWindow.onStatus(want.received(), want.window());
+            jumbo.onAcknowledged(want.received());
             if (wire.restBytes() > 0) {
+                jumbo.onLoss(nowNs);
                 node.counters().increment(Counter.NAKS_RECEIVED);
                 sendWindow.onGaps(wire, Integer.MAX_VALUE);
             }

@@ -24,6 +24,11 @@ public record ForwardingNetwork(Network network, LongFunction<Socket> opener) im
     }
 
     @Override
+    public int routeMtu(long to) {
+        return network.routeMtu(to);
+    }
+
+    @Override
     public void select() {
         network.select();
     }

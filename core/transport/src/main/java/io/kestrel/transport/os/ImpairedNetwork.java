@@ -56,6 +56,11 @@ public final class ImpairedNetwork implements Network {
     }
 
     @Override
+    public int routeMtu(long to) {
+        return network.routeMtu(to);
+    }
+
+    @Override
     public void select() {
         sendWhatIsDue();
         network.select();

@@ -24,7 +24,7 @@ final class SendBatch {
     private static final int SNDBUF = END + 3 * Integer.BYTES;
     private static final int MEMINFO_LENGTH = END + MEMINFO_BYTES;
 
-    private static final LibcFunction GETSOCKOPT = LibcFunction.named("getsockopt");
+    static final LibcFunction GETSOCKOPT = LibcFunction.named("getsockopt");
     private static final LibcFunction SENDTO = LibcFunction.named("sendto");
     private static final LibcFunction SENDMMSG = LibcFunction.named("sendmmsg");
 

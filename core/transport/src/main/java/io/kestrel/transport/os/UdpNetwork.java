@@ -29,6 +29,7 @@ public final class UdpNetwork implements Network {
     private ReceiveBatch receiveBatch;
     private SendBatch sendBatch;
     private Epoll epoll;
+    private Routes routes;
     private int sharedPort = -1;
     private long sleptNs;
     private boolean closed;
@@ -55,6 +56,12 @@ public final class UdpNetwork implements Network {
     @Override
     public void sharePort(int port) {
         sharedPort = port;
+    }
+
+    @Override
+    public int routeMtu(long to) {
+        routes = routes == null ? new Routes() : routes;
+        return routes.mtuTo(to);
     }
 
     @Override

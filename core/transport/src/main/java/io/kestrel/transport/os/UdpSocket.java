@@ -15,8 +15,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A descriptor and little else: the batches are its network's, as one thread may have thousands of sockets. */
 final class UdpSocket implements Socket {
-    private static final int SOCK_DGRAM = 2;
-    private static final int SOL_IP = 0;
+    static final int SOCK_DGRAM = 2;
+    static final int SOL_IP = 0;
     private static final int IP_ADD_MEMBERSHIP = 35;
     static final int SOL_SOCKET = 1;
     private static final int SO_SNDBUF = 7;
@@ -26,7 +26,7 @@ final class UdpSocket implements Socket {
     private static final int SO_RCVBUFFORCE = 33;
     private static final int EADDRNOTAVAIL = 99;
     private static final int BUFFER_BYTES = 4 << 20;
-    private static final LibcFunction SOCKET = LibcFunction.named("socket");
+    static final LibcFunction SOCKET = LibcFunction.named("socket");
     private static final LibcFunction BIND = LibcFunction.named("bind");
     private static final LibcFunction GETSOCKNAME = LibcFunction.named("getsockname");
     private static final LibcFunction SETSOCKOPT = LibcFunction.named("setsockopt");
