@@ -34,6 +34,7 @@ public final class Simulation {
             Counter.RESETS,
             Counter.CATCH_UPS,
             Counter.NAKS_RECEIVED,
+            Counter.HELPER_SHIFTS,
             Counter.DUPLICATES,
             Counter.CONFLICTS,
             Counter.ARCHIVE_LOOKUPS,

@@ -5,13 +5,12 @@ import io.kestrel.consensus.Election;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Invariant;
-import io.kestrel.log.Ring;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.ColdTierCheck;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.LongPath;
-import io.kestrel.transport.ReceiveWindow;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.MatchDecoder;
@@ -63,13 +62,18 @@ final class Follower {
     private final int leader;
     private final int epoch;
     private final int windowBytes;
-    private final ReceiveWindow receiveWindow = new ReceiveWindow();
+    private final Inflow inflow;
+    private final InflowLoad load;
+    private final Replicator[] replicators;
     private final ReportEncoder report = new ReportEncoder();
     private final WantEncoder want = new WantEncoder();
     private final long replicatorAddress;
 
     private Stage stage = Stage.MATCHING;
     private int flow;
+    private boolean isHelped;
+    /** How far the load has been counted. */
+    private long countedEnd;
 
     private long echoNs = Long.MIN_VALUE;
     private long leaderCommit;
@@ -79,6 +83,7 @@ final class Follower {
     /** The last batch that did not verify. It is asked for again once in each heartbeat. */
     private long rejectedAt = -1;
 
+    private boolean hasArrivals;
     private boolean mayAskAgain;
     private boolean reportOwed;
     private boolean wantOwed;
@@ -117,6 +122,9 @@ final class Follower {
                 ? LongPath.receiveWindowBytes(
                         node.settings().terms(), node.geometry().segmentBytes())
                 : Math.min(MAX_WINDOW_BYTES, node.geometry().segmentBytes() / 2);
+        this.inflow = new Inflow(replica.terms.ring());
+        this.load = new InflowLoad(Math.min(MAX_WINDOW_BYTES, windowBytes));
+        this.replicators = parts.replicators();
         this.matcher = new LogMatcher(node, replica, peers, catchUp, election);
         LOG.info(
                 "Node {} follows node {} in epoch {}", node.id(), node.members().idAt(leader), epoch);
@@ -169,7 +177,7 @@ final class Follower {
     private void followLog(HeartbeatDecoder heartbeat) {
         leaderCommit = Math.max(leaderCommit, heartbeat.commit());
         leaderFloor = heartbeat.floor();
-        receiveWindow.setRoundTrip(node.isVoter() ? 0 : heartbeat.roundTripNs());
+        inflow.setRoundTrip(node.isVoter() ? 0 : heartbeat.roundTripNs());
         mayAskAgain = true;
         reportOwed = true;
         wantOwed = true;
@@ -180,13 +188,13 @@ final class Follower {
     void onReplicate(ReplicateDecoder data, long nowNs) {
         leaderCommit = Math.max(leaderCommit, data.commit());
         Wire wire = peers.wire;
-        if (stage == Stage.LIVE && wire.restBytes() == 0) {
-            receiveWindow.onSent(Math.min(data.position(), limit()), nowNs);
-        } else if (stage == Stage.LIVE) {
+        if (stage == Stage.LIVE) {
             long limit = limit();
-            replica.terms.reserve(Math.min(limit, data.position() + wire.restBytes()));
-            Ring ring = replica.terms.ring();
-            receiveWindow.accept(data.position(), wire.in(), wire.restOffset(), wire.restBytes(), ring, limit, nowNs);
+            if (wire.restBytes() > 0) {
+                replica.terms.reserve(Math.min(limit, data.position() + wire.restBytes()));
+            }
+            inflow.accept(data, wire, limit, nowNs);
+            hasArrivals = true;
         }
     }
 
@@ -201,6 +209,11 @@ final class Follower {
 
     int doWork(long nowNs) {
         reportOwed |= nowNs >= watch.repeatDueNs();
+        if (hasArrivals) {
+            hasArrivals = false;
+            inflow.publish();
+        }
+        leaderCommit = Math.max(leaderCommit, inflow.commit());
         if (!replica.isSettled()) {
             // The leader must not take a slow disk for silence. It hears only what was true before the write began.
             if (reportOwed && replica.savedState().ballot().epoch() == epoch) {
@@ -240,13 +253,19 @@ final class Follower {
     }
 
     void resign() {
+        inflow.close();
         replica.dater.onRoleEnded();
         catchUp.stop();
     }
 
     private void absorb(long nowNs) {
         long before = replica.end();
-        if (replica.absorb(receiveWindow.received()) == Chain.Link.BROKEN) {
+        long received = inflow.received();
+        if (load.onCycle(received - countedEnd, nowNs)) {
+            moveFlow();
+        }
+        countedEnd = received;
+        if (replica.absorb(received) == Chain.Link.BROKEN) {
             if (matcher.isRefuted()) {
                 enter(Stage.MATCHING, nowNs);
                 return;
@@ -255,8 +274,25 @@ final class Follower {
         }
         if (replica.end() > before) {
             watch.onSignOfLife(nowNs);
-        } else if (receiveWindow.received() < leaderFloor) {
+        } else if (inflow.received() < leaderFloor) {
             enter(Stage.CATCHING_UP, nowNs);
+        }
+    }
+
+    /** The leader starts a new flow from what has been received, so neither port sees a gap. Both still take what is under way. */
+    private void moveFlow() {
+        for (Replicator replicator : replicators) {
+            if (replicator.peer() == leader) {
+                isHelped = load.needsHelp();
+                flow++;
+                wantOwed = true;
+                if (isHelped) {
+                    node.counters().increment(Counter.HELPER_SHIFTS);
+                    SharedKey key = PeerChannel.key(node, replica.history());
+                    replicator.helper.assign(
+                            new InflowHelper.Task(inflow, node.members().idAt(leader), epoch, key, peers.network));
+                }
+            }
         }
     }
 
@@ -292,7 +328,12 @@ final class Follower {
         reportOwed = true;
         wantOwed = true;
         offeredEnd = replica.end();
-        receiveWindow.restartAt(replica.end());
+        countedEnd = replica.end();
+        if (next == Stage.LIVE) {
+            inflow.openAt(replica.end());
+        } else {
+            inflow.close();
+        }
         if (next == Stage.CATCHING_UP) {
             catchUp.start(nowNs);
         } else {
@@ -311,12 +352,12 @@ final class Follower {
     }
 
     private long received() {
-        return stage == Stage.LIVE ? receiveWindow.received() : replica.end();
+        return stage == Stage.LIVE ? inflow.received() : replica.end();
     }
 
     private long wantDueNs() {
         boolean hasNews = stage != Stage.MATCHING && received() > toldReceived;
-        return Math.min(receiveWindow.nakDueNs(), hasNews ? toldNs + WANT_DELAY_NS : NEVER);
+        return Math.min(inflow.nakDueNs(), hasNews ? toldNs + WANT_DELAY_NS : NEVER);
     }
 
     private void report() {
@@ -353,6 +394,11 @@ final class Follower {
         wantOwed = false;
         toldReceived = received();
         toldNs = nowNs;
+        long end = stage == Stage.LIVE ? limit() : toldReceived;
+        if (isHelped && stage == Stage.LIVE) {
+            replica.terms.reserve(end);
+            inflow.onReserved(end);
+        }
         peers.wire
                 .begin(want)
                 .sender(node.id())
@@ -360,10 +406,11 @@ final class Follower {
                 .incarnation(election.voter().incarnation())
                 .received(toldReceived)
                 .echoNs(echoNs)
-                .window(stage == Stage.LIVE ? (int) (limit() - toldReceived) : 0)
+                .window((int) (end - toldReceived))
                 .flow(flow)
+                .toHelper(Wire.flag(isHelped))
                 .datagramBytes(node.settings().replicationDatagramBytes());
-        receiveWindow.writeGaps(peers.wire, nowNs);
+        inflow.writeGaps(peers.wire, nowNs);
         peers.send(leader, replicatorAddress, peers.key);
     }
 }

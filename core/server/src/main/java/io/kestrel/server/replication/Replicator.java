@@ -18,6 +18,7 @@ import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
+import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReplicateEncoder;
 import io.kestrel.transport.wire.WantDecoder;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +26,8 @@ import org.agrona.DirectBuffer;
 
 /**
  * The thread that sends the leader's log to one follower, straight from the term buffers. It has a socket of its own,
- * on which that follower says what it has and lacks; what the follower has synced goes to the consensus thread.
+ * on which that follower says what it has and lacks; what the follower has synced goes to the consensus thread. While that
+ * other node leads instead, this thread runs the {@link InflowHelper}.
  */
 public final class Replicator implements Worker, SendWindow.Source {
     private static final int BURST_DATAGRAMS = 44;
@@ -56,6 +58,8 @@ public final class Replicator implements Worker, SendWindow.Source {
      * signal reads no field of this object, which its own thread writes in every cycle.
      */
     final Runnable progressSignal;
+
+    final InflowHelper helper;
 
     private final NodeContext node;
     private final int follower;
@@ -90,6 +94,9 @@ public final class Replicator implements Worker, SendWindow.Source {
     /** The follower's number for the flow; 0 if it has asked for none. */
     private int flow;
 
+    private boolean isFlowToHelper;
+    private int helpedDatagrams;
+
     /** The longest datagram that both ends take, and how much of any datagram is not the stream. */
     private int agreedBytes;
 
@@ -122,6 +129,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         this.history = storage.history();
         this.key = PeerChannel.key(node, history);
         this.challenges = challenges;
+        this.helper = new InflowHelper(node, wire, challenges);
         followSlot();
     }
 
@@ -131,6 +139,11 @@ public final class Replicator implements Worker, SendWindow.Source {
      */
     void announce(Leadership current) {
         announced = current;
+    }
+
+    /** The slot of the other node. */
+    int peer() {
+        return follower;
     }
 
     @Override
@@ -167,8 +180,10 @@ public final class Replicator implements Worker, SendWindow.Source {
             flow = 0;
         }
         int bytes = flow > 0 ? transmit() : 0;
+        helpedDatagrams = 0;
         socket.receive(receiver);
-        return bytes + (flow > 0 ? transmit() : 0);
+        helper.publish();
+        return helpedDatagrams + bytes + (flow > 0 ? transmit() : 0);
     }
 
     @Override
@@ -199,7 +214,8 @@ public final class Replicator implements Worker, SendWindow.Source {
                 || node.members().isLeaving(follower)) {
             return 0;
         }
-        challenges.send(wire, socket, follower, node.cluster().peerAddress(follower), key);
+        long to = isFlowToHelper ? node.cluster().replicatorAddress(follower, node.id()) : node.cluster().peerAddress(follower);
+        challenges.send(wire, socket, follower, to, key);
         toldCommit = commit;
         sentNs = nowNs;
         return bytes;
@@ -292,10 +308,11 @@ public final class Replicator implements Worker, SendWindow.Source {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
-        if (type != Wire.MALFORMED && type != WantDecoder.TEMPLATE_ID && wire.isFromLaterVersion()) {
+        if (type == ReplicateDecoder.TEMPLATE_ID) {
+            helpedDatagrams += helper.onReplicate(nowNs) ? 1 : 0;
+        } else if (type != Wire.MALFORMED && type != WantDecoder.TEMPLATE_ID && wire.isFromLaterVersion()) {
             return;
-        }
-        if (type != WantDecoder.TEMPLATE_ID || !wire.authenticate(key) || !wire.readTrailer() || !wire.read(want)) {
+        } else if (type != WantDecoder.TEMPLATE_ID || !wire.authenticate(key) || !wire.readTrailer() || !wire.read(want)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
         } else if (want.sender() == followerId
                 && challenges.isFresh(wire, fromFollower, nowNs)
@@ -318,6 +335,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         leastRoundTripNs = Math.min(leastRoundTripNs, nowNs - echoNs);
         if (want.flow() > flow && storage.clearance.askToReplicate()) {
             flow = want.flow();
+            isFlowToHelper = want.toHelper() == 1;
             sendWindow.restartAt(want.received());
             wire.begin(replicate);
             agreedBytes = wire.agreeOn(want.datagramBytes());

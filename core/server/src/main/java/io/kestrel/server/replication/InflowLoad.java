@@ -1,0 +1,57 @@
+package io.kestrel.server.replication;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether a follower needs its {@link InflowHelper}, which costs a core and a hand-off. It does once the consensus thread has
+ * taken in a whole window without ever catching up with its socket. The rate meanwhile is what that thread can do alone, so the
+ * helper is let go when the stream has less than half of it. That includes a helper that the leader cannot reach.
+ */
+final class InflowLoad {
+    /** So much takes a thread some tens of microseconds. One that keeps up often finds less. */
+    private static final int BACKLOG_BYTES = 32 << 10;
+
+    private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final int windowBytes;
+    private final int backlogBytes;
+
+    private boolean needsHelp;
+    private double aloneBytesPerNs;
+    private long sampleStartNs;
+    private long sampleBytes;
+
+    InflowLoad(int windowBytes) {
+        this.windowBytes = windowBytes;
+        this.backlogBytes = Math.min(BACKLOG_BYTES, windowBytes / 4);
+    }
+
+    boolean needsHelp() {
+        return needsHelp;
+    }
+
+    /** Takes how many bytes have arrived since the last cycle. Returns whether {@link #needsHelp} has changed. */
+    boolean onCycle(long bytes, long nowNs) {
+        if (!needsHelp && bytes < backlogBytes) {
+            startSample(nowNs);
+            return false;
+        }
+        sampleBytes += bytes;
+        if (needsHelp ? nowNs - sampleStartNs < SAMPLE_NS : sampleBytes < windowBytes) {
+            return false;
+        }
+        double bytesPerNs = (double) sampleBytes / Math.max(1, nowNs - sampleStartNs);
+        startSample(nowNs);
+        if (needsHelp && bytesPerNs >= aloneBytesPerNs / 2) {
+            return false;
+        }
+        aloneBytesPerNs = bytesPerNs;
+        needsHelp = !needsHelp;
+        return true;
+    }
+
+    private void startSample(long nowNs) {
+        sampleStartNs = nowNs;
+        sampleBytes = 0;
+    }
+}
