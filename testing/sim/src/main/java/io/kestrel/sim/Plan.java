@@ -60,7 +60,7 @@ record Plan(
         Settings settings = Settings.defaults(8).toBuilder()
                 .segmentBytes(segmentBytes)
                 .terms(terms)
-                .mtu(random.oneOf(List.of(600, 1500, 1500, 9000)))
+                .mtu(random.oneOf(List.of(600, 1500, Settings.AUTO_MTU, 9000)))
                 .electionTimeoutNs(random.oneOf(List.of(20, 30, 30, 100)) * MS)
                 .lanes(1 + random.nextInt(3))
                 .sessionWindowBytes(segmentBytes / random.oneOf(List.of(1, 2)))

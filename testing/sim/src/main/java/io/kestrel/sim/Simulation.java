@@ -3,6 +3,7 @@ package io.kestrel.sim;
 import static io.kestrel.sim.world.World.MS;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.client.Settings;
 import io.kestrel.log.Counter;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.RandomStream;
@@ -93,6 +94,10 @@ public final class Simulation {
         RandomStream random = world.stream("phases");
         venue.forwarders.useInSomeRuns();
         driftInSomeRuns(venue);
+        if (venue.plan.settings().mtu() == Settings.AUTO_MTU) {
+            venue.fabric.setRouteMtu(9000);
+            varyJumboFrames(venue, world.stream("jumbo frames"));
+        }
         Nemesis nemesis = new Nemesis(venue, new Crowd(venue));
         long faultsNs = random.nextLong(1000 * MS, 2500 * MS);
         nemesis.start(faultsNs);
@@ -120,6 +125,13 @@ public final class Simulation {
         requireSealed.run();
         aftermath.requireRest();
         Forks.playInSomeRuns(venue);
+    }
+
+    /** Now and then a path between two nodes silently starts or stops carrying jumbo frames. That is no fault, so it never ends. */
+    private static void varyJumboFrames(Venue venue, RandomStream random) {
+        int datagramBytes = random.oneOf(List.of(venue.plan.settings().datagramBytes(), 4000, Integer.MAX_VALUE));
+        venue.fabric.narrow(random.oneOf(venue.members).machine, random.oneOf(venue.members).machine, datagramBytes);
+        venue.world.after(random.nextLong(100 * MS), () -> varyJumboFrames(venue, random));
     }
 
     /** No clock runs fast, so that a message's true age still bounds what a reader may be told. */

@@ -1,5 +1,6 @@
 package io.kestrel.sim;
 
+import io.kestrel.client.Settings;
 import io.kestrel.consensus.VoteRequest;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Program;
@@ -10,6 +11,7 @@ import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
+import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 import io.kestrel.transport.wire.TakeOverDecoder;
@@ -107,12 +109,14 @@ final class Wiretap {
     }
 
     void onDatagram(Datagram datagram) {
-        if (datagram.bytes().length > venue.plan.settings().datagramBytes()) {
-            throw new Violation("a datagram of %d bytes does not fit the MTU", datagram.bytes().length);
-        }
         Member sender = venue.memberAt(datagram.from());
         view.wrap(datagram.bytes());
         int type = header.wrap(view, 0).templateId();
+        boolean mayBeJumbo = type == ReplicateDecoder.TEMPLATE_ID && venue.fabric.routeMtu() > 0;
+        Settings settings = venue.plan.settings();
+        if (datagram.bytes().length > (mayBeJumbo ? settings.replicationDatagramBytes() : settings.datagramBytes())) {
+            throw new Violation("a datagram of %d bytes does not fit the MTU", datagram.bytes().length);
+        }
         if (sender == null) {
             if (type == DemandDecoder.TEMPLATE_ID
                     && demand.wrapAndApplyHeader(view, 0, header).received() >= 0) {

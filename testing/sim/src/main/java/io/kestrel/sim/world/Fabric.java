@@ -36,6 +36,7 @@ public final class Fabric {
     private Weather weather = Weather.CALM;
     private Consumer<Datagram> tap = datagram -> {};
     Consumer<Datagram> readTap = datagram -> {};
+    private int routeMtu;
 
     public Fabric(World world, long latencyNs) {
         this.world = world;
@@ -82,6 +83,15 @@ public final class Fabric {
         } else {
             link.blocked.remove(address);
         }
+    }
+
+    /** What every host's routes claim, whatever the paths carry; 0 for nothing. */
+    public int routeMtu() {
+        return routeMtu;
+    }
+
+    public void setRouteMtu(int mtu) {
+        routeMtu = mtu;
     }
 
     /** As a path with a wrong MTU would: longer datagrams are lost in that direction. */

@@ -45,6 +45,11 @@ final class SimNetwork implements Network {
     }
 
     @Override
+    public int routeMtu(long to) {
+        return program.machine.fabric.routeMtu();
+    }
+
+    @Override
     public void select() {
         selects = true;
         asleep = false;
