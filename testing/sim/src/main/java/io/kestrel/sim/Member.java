@@ -52,6 +52,7 @@ final class Member {
     private Cluster clusterFile;
 
     private Program program;
+    private long consensusWorkNs;
     private Node node;
     private NodeState state;
     private MemberList shownList;
@@ -128,8 +129,17 @@ final class Member {
                 StartMode.NORMAL))) {
             standing.onStarted();
             node.workers().forEach(program::run);
+            setConsensusWorkNs(consensusWorkNs);
             afterEachCoreCycle(this::observe);
             venue.commits.watchNode(program, node);
+        }
+    }
+
+    /** In this life and in later ones, each unit of its consensus thread's work takes that long. */
+    void setConsensusWorkNs(long eachNs) {
+        consensusWorkNs = eachNs;
+        if (program != null) {
+            program.tasks().stream().filter(task -> task.name().equals("core")).forEach(task -> task.chargeForWork(eachNs));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.US;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
@@ -101,6 +102,7 @@ public final class Simulation {
         Nemesis nemesis = new Nemesis(venue, new Crowd(venue));
         long faultsNs = random.nextLong(1000 * MS, 2500 * MS);
         nemesis.start(faultsNs);
+        slowConsensusInSomeRuns(venue, faultsNs);
         MemberChanges changes = new MemberChanges(venue);
         changes.startInSomeRuns();
         venue.keyChanges.start();
@@ -132,6 +134,17 @@ public final class Simulation {
         int datagramBytes = random.oneOf(List.of(venue.plan.settings().datagramBytes(), 4000, Integer.MAX_VALUE));
         venue.fabric.narrow(random.oneOf(venue.members).machine, random.oneOf(venue.members).machine, datagramBytes);
         venue.world.after(random.nextLong(100 * MS), () -> varyJumboFrames(venue, random));
+    }
+
+    /** Each datagram of the log takes the founders' consensus threads some time, so that a burst makes followers call their helpers. */
+    private static void slowConsensusInSomeRuns(Venue venue, long durationNs) {
+        RandomStream random = venue.world.stream("slow consensus");
+        if (random.chance(0.25)) {
+            for (Member member : venue.members) {
+                member.setConsensusWorkNs(random.spread(50 * US, 500 * US));
+                venue.world.after(durationNs, () -> member.setConsensusWorkNs(0));
+            }
+        }
     }
 
     /** No clock runs fast, so that a message's true age still bounds what a reader may be told. */

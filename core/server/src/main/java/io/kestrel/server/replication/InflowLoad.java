@@ -11,6 +11,9 @@ final class InflowLoad {
     /** So much takes a thread some tens of microseconds. One that keeps up often finds less. */
     private static final int BACKLOG_BYTES = 32 << 10;
 
+    /** Fewer may be only a burst, or the backlog of a moment without a core. */
+    private static final int BACKLOGGED_CYCLES = 4;
+
     private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final int windowBytes;
@@ -20,10 +23,11 @@ final class InflowLoad {
     private double aloneBytesPerNs;
     private long sampleStartNs;
     private long sampleBytes;
+    private int sampleCycles;
 
     InflowLoad(int windowBytes) {
         this.windowBytes = windowBytes;
-        this.backlogBytes = Math.min(BACKLOG_BYTES, windowBytes / 4);
+        this.backlogBytes = Math.min(BACKLOG_BYTES, windowBytes / 8);
     }
 
     boolean needsHelp() {
@@ -37,7 +41,8 @@ final class InflowLoad {
             return false;
         }
         sampleBytes += bytes;
-        if (needsHelp ? nowNs - sampleStartNs < SAMPLE_NS : sampleBytes < windowBytes) {
+        boolean isBacklogged = ++sampleCycles >= BACKLOGGED_CYCLES && sampleBytes >= windowBytes;
+        if (needsHelp ? nowNs - sampleStartNs < SAMPLE_NS : !isBacklogged) {
             return false;
         }
         double bytesPerNs = (double) sampleBytes / Math.max(1, nowNs - sampleStartNs);
@@ -53,5 +58,6 @@ final class InflowLoad {
     private void startSample(long nowNs) {
         sampleStartNs = nowNs;
         sampleBytes = 0;
+        sampleCycles = 0;
     }
 }
