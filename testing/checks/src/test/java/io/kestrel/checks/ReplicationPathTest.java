@@ -87,7 +87,9 @@ class ReplicationPathTest {
         rig.world.runFor(100 * MS);
         replicated.clear();
         sender.publish(500);
-        assertThat(replicated).filteredOn(each -> each.bytes().length == JUMBO_BYTES).hasSizeGreaterThan(10);
+        assertThat(replicated)
+                .filteredOn(each -> each.bytes().length == JUMBO_BYTES)
+                .hasSizeGreaterThan(10);
         assertThat(rig.nodes[leader].state().epoch()).isEqualTo(epoch);
     }
 
@@ -124,8 +126,9 @@ class ReplicationPathTest {
         rig.world.runFor(MS);
         Sender lost = new Sender(rig, rig.outside, 2);
         replicated.clear();
-        rig.await("the helper has a record that nobody else has", () -> replicated.stream()
-                .anyMatch(datagram -> isToHelper(datagram) && datagram.bytes().length > 150));
+        rig.await(
+                "the helper has a record that nobody else has",
+                () -> replicated.stream().anyMatch(datagram -> isToHelper(datagram) && datagram.bytes().length > 150));
         rig.programs[leader].kill();
         lost.program.kill();
 

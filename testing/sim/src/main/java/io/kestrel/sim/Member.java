@@ -139,7 +139,9 @@ final class Member {
     void setConsensusWorkNs(long eachNs) {
         consensusWorkNs = eachNs;
         if (program != null) {
-            program.tasks().stream().filter(task -> task.name().equals("core")).forEach(task -> task.chargeForWork(eachNs));
+            program.tasks().stream()
+                    .filter(task -> task.name().equals("core"))
+                    .forEach(task -> task.chargeForWork(eachNs));
         }
     }
 

@@ -53,7 +53,8 @@ public final class PeerChannel {
 
         this.network = network;
         this.socket = node.open(network, cluster.peerAddress(node.id()));
-        this.wire = new Wire(node.host(), node.settings().datagramBytes(), node.settings().replicationDatagramBytes());
+        this.wire = new Wire(
+                node.host(), node.settings().datagramBytes(), node.settings().replicationDatagramBytes());
         this.challenges = new PeerChallenges(node);
         this.announcementKey = key(node, "announcements", 0);
         this.mismatches = new VersionMismatchLog(cluster.nodes(), node.host()::current);

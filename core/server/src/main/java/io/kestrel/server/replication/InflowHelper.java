@@ -51,7 +51,9 @@ final class InflowHelper {
             node.counters().increment(task == null ? Counter.STALE_DATAGRAMS : Counter.MALFORMED_DATAGRAMS);
             return false;
         }
-        if (data.sender() != task.leaderId || data.epoch() != task.epoch || !challenges.isFresh(wire, fromLeader, nowNs)) {
+        if (data.sender() != task.leaderId
+                || data.epoch() != task.epoch
+                || !challenges.isFresh(wire, fromLeader, nowNs)) {
             return false;
         }
         task.inflow.accept(data, wire, nowNs);

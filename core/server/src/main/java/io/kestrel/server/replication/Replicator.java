@@ -208,13 +208,17 @@ public final class Replicator implements Worker, SendWindow.Source {
                 .epoch(leadership.epoch)
                 .position(position)
                 .commit(commit);
-        int bytes = position < sendWindow.sent() ? Math.min(maxBytes, jumbo.usualBytes()) : jumbo.take(position, maxBytes, nowNs);
+        int bytes = position < sendWindow.sent()
+                ? Math.min(maxBytes, jumbo.usualBytes())
+                : jumbo.take(position, maxBytes, nowNs);
         if ((bytes > 0 && !terms.copy(position, wire.out(), wire.extend(bytes), bytes))
                 || announced != leadership
                 || node.members().isLeaving(follower)) {
             return 0;
         }
-        long to = isFlowToHelper ? node.cluster().replicatorAddress(follower, node.id()) : node.cluster().peerAddress(follower);
+        long to = isFlowToHelper
+                ? node.cluster().replicatorAddress(follower, node.id())
+                : node.cluster().peerAddress(follower);
         challenges.send(wire, socket, follower, to, key);
         toldCommit = commit;
         sentNs = nowNs;
@@ -312,7 +316,10 @@ public final class Replicator implements Worker, SendWindow.Source {
             helpedDatagrams += helper.onReplicate(nowNs) ? 1 : 0;
         } else if (type != Wire.MALFORMED && type != WantDecoder.TEMPLATE_ID && wire.isFromLaterVersion()) {
             return;
-        } else if (type != WantDecoder.TEMPLATE_ID || !wire.authenticate(key) || !wire.readTrailer() || !wire.read(want)) {
+        } else if (type != WantDecoder.TEMPLATE_ID
+                || !wire.authenticate(key)
+                || !wire.readTrailer()
+                || !wire.read(want)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
         } else if (want.sender() == followerId
                 && challenges.isFresh(wire, fromFollower, nowNs)
