@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The published kit's cluster, with a gateway beside a copy of the example's engine. */
-class TestKitIT {
+class KitClusterIT {
     private static final int ENGINE = 900;
     private static final int ORDERS = 20;
     /** An order that rests is reported to the market and to its sender. */
