@@ -18,11 +18,12 @@ In 7100233 it has room, and the order is a committed record of the log that it h
 |---|---|
 | No order ever takes such a file | Simplest, and deletes `AskedSeals`. But an order would no longer free a node that is full of old files, which it has always done, and which a test requires. |
 | Only an order that exceeds the first one that the node hears of | A new leader of the fork may first report none. Not built. |
-| **Only an order that the operator also said to this process** | `kestrel expire` already sends it to every node. A fork's order was given while the true node was elsewhere, so it cannot pass. The order must still be in force, so a revoked key gains nothing. |
+| Only an order that the operator also said to this process | Built, and it held the seeds. But `ManualExpiryTest` then failed: a full node that was merely down during the order no longer freed itself. We had not run that class. |
+| **Only if the last whole segment that was set aside has the present log's seal** | A node that was merely down has a prefix of the stream, and one beside a fork has not. Each file's own hash had been checked, but that passes all that the streams share. |
 
 For the second cause, a node takes nothing back until it has caught up, and so knows every order.
-The cost is that a node which was down during the order keeps its files, even when full. Its log says that they may be deleted.
+A fork that parts within the node's last, unfinished segment still looks like a mere absence. A full node then deletes ordered segments that both streams share, as it would from its log. It keeps the unfinished one.
 
-**Result.** The four seeds hold. Of 4,200 forks played alone, five still failed, all with a cold tier, and the old build had failed the three of them that it ran.
+**Result.** The four seeds hold. Of 4,200 forks played alone under the third rule, five still failed, all with a cold tier, and the old build had failed the three of them that it ran.
 In each the node had let a file go because it had just read the segment in the store, and the fork's order then deleted the object. We considered distrusting the store until the node has caught up, but one of the five was full, and could not catch up without letting go.
 Nor would it save much: the same order deletes the 30 days before that segment, which no node has. So that check asked for what no node can give. It now forgets a batch once the node has let it go *while the store held it*, and only before the order's end. The manual states the limit.

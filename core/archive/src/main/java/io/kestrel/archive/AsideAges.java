@@ -28,6 +28,9 @@ public final class AsideAges {
     private final Map<String, Contents> contents = new HashMap<>();
     private final Set<String> unproven = new HashSet<>();
 
+    private long provenEnd = -1;
+    private long provenHistory;
+
     public AsideAges(Segments segments, UnsafeBuffer stride, SegmentAges logAges, ExpiryRule rule) {
         this.aside = segments.aside();
         this.geometry = segments.geometry();
@@ -67,9 +70,20 @@ public final class AsideAges {
         return SetAside.segmentOf(name) + geometry.segmentBytes() <= rule.orderedEnd();
     }
 
-    /** Whether that order came to this node from the operator too, and not only with a log that it has copied. */
-    boolean isOrderWitnessed(String name) {
-        return SetAside.segmentOf(name) + geometry.segmentBytes() <= rule.witnessedEnd();
+    /**
+     * Whether the newest whole segment that was set aside is of this log. If it is not, the node has left its log for a
+     * fork, whose orders count for nothing here.
+     */
+    boolean endsInThisLog() {
+        long last = aside.lastWholeSegment();
+        long history = rule.history();
+        for (String name : aside.filesOf(last)) {
+            if ((last != provenEnd || history != provenHistory) && isOfThisLog(name)) {
+                provenEnd = last;
+                provenHistory = history;
+            }
+        }
+        return last >= 0 && last == provenEnd && history == provenHistory;
     }
 
     /** By the file's own hash, so the file of an unfinished segment never is. */

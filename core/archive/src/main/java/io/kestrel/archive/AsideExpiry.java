@@ -10,8 +10,8 @@ import org.slf4j.LoggerFactory;
  * Decides for {@link Retention} when a file that was {@linkplain SetAside set aside} may go.
  *
  * <p>The files may be the last true copy, set aside to follow a fork whose order to expire is now in the log. So an
- * order takes them only if the node heard it from the operator, only once they have left the node no room, and only
- * those that the present log has sealed alike.
+ * order takes them only once they have left the node no room, only if the present log has sealed the last of them
+ * alike, and then only those that it has sealed alike.
  */
 final class AsideExpiry {
     private static final Logger LOG = LoggerFactory.getLogger(AsideExpiry.class);
@@ -50,7 +50,10 @@ final class AsideExpiry {
             if (name != null
                     && (isOverBudget
                             || asideAges.isOldOrEmpty(name, segments.oldest())
-                            || (hasBeenFull && asideAges.isOrderWitnessed(name) && asideAges.isOfThisLog(name))
+                            || (hasBeenFull
+                                    && asideAges.isOrdered(name)
+                                    && asideAges.endsInThisLog()
+                                    && asideAges.isOfThisLog(name))
                             || isInLogAgain(name, settled, resets))) {
                 aside.release(name);
                 asideAges.forget();

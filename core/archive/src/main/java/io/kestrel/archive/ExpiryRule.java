@@ -8,9 +8,6 @@ public interface ExpiryRule {
     /** An operator has ordered that all before this position expires; 0 if none has. */
     long orderedEnd();
 
-    /** As much of {@link #orderedEnd} as an operator has said to this very process, and so no fork can have brought. */
-    long witnessedEnd();
-
     /** The digest with which this log's peers have sealed that segment; null until one has said. Asking fetches it. */
     Hash sealedDigest(long segment);
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -99,6 +100,20 @@ public final class SetAside {
     /** Null if there is none. */
     String last() {
         return names.lower("~");
+    }
+
+    /** The last segment of which a file holds only committed bytes; -1 if there is none. */
+    long lastWholeSegment() {
+        for (String name : names.descendingSet()) {
+            if (tailStart(name) == segmentOf(name) + geometry.segmentBytes()) {
+                return segmentOf(name);
+            }
+        }
+        return -1;
+    }
+
+    Set<String> filesOf(long segment) {
+        return segment < 0 ? Set.of() : names.subSet(prefix(segment), prefix(segment + 1));
     }
 
     /** The size of the files of segments before that one. */

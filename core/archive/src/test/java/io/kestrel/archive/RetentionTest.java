@@ -76,11 +76,6 @@ class RetentionTest {
         }
 
         @Override
-        public long witnessedEnd() {
-            return orderedEnd;
-        }
-
-        @Override
         public Hash sealedDigest(long segment) {
             return segment == 0 ? firstDigest : null;
         }

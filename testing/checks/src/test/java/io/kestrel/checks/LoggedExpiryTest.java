@@ -253,26 +253,6 @@ class LoggedExpiryTest extends LossScenario {
         cluster.await("it has caught up", () -> site(2).state().commit() > writer.acknowledged.lastKey());
     }
 
-    /** The node cannot tell these peers from old copies that have gone on, and been given an order, without it. */
-    @Test
-    void orderThatAFullNodeLearnsOnlyFromItsPeersTakesNoFileThatItHasSetAside() {
-        publishIn(new Disaster(1, 3, false));
-        site(2).kill();
-        site(2).drive.fill(0);
-        List.of(site(0), site(1)).forEach(this::startWithSmallDisk);
-        cluster.awaitHealthy();
-        writer = cluster.writer(2).publish(1000);
-        site(2).start();
-        cluster.world.runFor(5 * SECOND);
-        site(2).kill();
-        send(new ExpiryOrder(leader().state().streamId(), 0, leader().state().oldest()));
-
-        site(2).start();
-        cluster.world.runFor(10 * SECOND);
-
-        assertThat(site(2).drive.folder().names()).anyMatch(name -> name.matches("0+\\..*aside"));
-    }
-
     @Test
     void storeLearnsOfAnOrderAtOnce() {
         publishIn(new Disaster(1, 3, true));

@@ -84,7 +84,6 @@ public final class ExpiryExchange {
 
     /** From a key that may administer. Only a leader takes it. */
     void onOrder(long keyId, ExpiryOrder order) {
-        orders.witness(order);
         if (proposer.takesOrders() && order.end() <= storage.terms.commit()) {
             unconfirmed.add(keyId, order, node.nowNs());
         }

@@ -50,11 +50,6 @@ public record ClusterExpiryRule(
         return isForOwnDisk ? orders.ownDiskEnd() : orders.end();
     }
 
-    @Override
-    public long witnessedEnd() {
-        return Math.min(orderedEnd(), orders.witnessedEnd());
-    }
-
     /** As {@link LogClock#provenAgeNs}. */
     long provenAgeNs(SegmentStart start) {
         return clock.provenAgeNs(start.epoch(), start.readingNs());

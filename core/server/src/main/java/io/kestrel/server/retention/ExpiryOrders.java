@@ -30,7 +30,6 @@ public final class ExpiryOrders {
 
     private final ExpiryOrder released;
     private volatile ExpiryOrder direct = ExpiryOrder.NONE;
-    private volatile ExpiryOrder witnessed = ExpiryOrder.NONE;
     private volatile Founded founded = new Founded(0, ExpiryChoice.NONE, 0);
 
     /** Stands in for this node's own while it copies the log afresh, and may need room for the first byte. */
@@ -72,17 +71,6 @@ public final class ExpiryOrders {
                     history.get().positionOf(given.end()));
             direct = given;
         }
-    }
-
-    /** For the digest worker's thread, when an operator says that order to this node. It binds nobody by itself. */
-    public void witness(ExpiryOrder given) {
-        if (endOf(given) > witnessedEnd()) {
-            witnessed = given;
-        }
-    }
-
-    long witnessedEnd() {
-        return endOf(witnessed);
     }
 
     public void onLeadersStream(long streamId) {
