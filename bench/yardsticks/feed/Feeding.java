@@ -20,9 +20,9 @@ import io.kestrel.server.disk.DiskScheduler;
 import io.kestrel.server.feed.Feed;
 import io.kestrel.server.feed.FeedGroup;
 import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.replay.Sweeper;
 import io.kestrel.server.runtime.OutdatedClients;
 import io.kestrel.server.runtime.SharedStream;
-import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -54,7 +54,7 @@ void main(String[] args) throws IOException, ReflectiveOperationException {
     Host host = Hosts.of(new Cluster(id, List.of(), List.of(), settings));
     Network feedNetwork = host.networks().get();
     Network network = host.networks().get();
-    Socket socket = feedNetwork.open(Address.parse("127.0.0.1:11001"));
+    Socket socket = feedNetwork.open(0);
     Cluster cluster = new Cluster(id, List.of(socket.address() - 1), List.of(), settings);
     Key key = Key.found(id, host.random());
     try (SharedStream stream = new SharedStream(host.memory(), settings, socket.address())) {
@@ -75,6 +75,7 @@ void main(String[] args) throws IOException, ReflectiveOperationException {
                 null, 0, 0, outdated.newInstance(key), null);
         DiskScheduler scheduler = new DiskScheduler(host.clock(), settings, terms::commit, counters);
         ArchiveReader archive = new ArchiveReader(host, terms, noDisk, settings.geometry(), scheduler, null, _ -> -1);
+        archive.shareReplaysThrough(new Sweeper(host, feedNetwork, settings.geometry(), 0, terms, counters, null));
         Feed feed = new Feed(host, settings, feedNetwork, socket, station, archive, counters);
         Key readerKey = key.issue(new Grant(2, Grant.Role.SUBSCRIBE, 0, 0));
         Subscriber[] subscribers = new Subscriber[readers];

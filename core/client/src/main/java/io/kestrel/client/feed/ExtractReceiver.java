@@ -8,12 +8,10 @@ import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractDecoder;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -32,7 +30,7 @@ public final class ExtractReceiver {
 
     /** One datagram. */
     private static final class Extract {
-        final MutableDirectBuffer runs = new ExpandableArrayBuffer();
+        final UnsafeBuffer runs = new UnsafeBuffer(new byte[0]);
         int bytes;
         long from;
         long to;
@@ -47,7 +45,7 @@ public final class ExtractReceiver {
 
     private final ArrayDeque<Extract> spares = new ArrayDeque<>();
     /** From {@link #readAt} to {@link #writeAt}: the unread runs before {@link #joinedEnd}, in order. */
-    private final MutableDirectBuffer kept = new ExpandableArrayBuffer();
+    private final UnsafeBuffer kept = new UnsafeBuffer(new byte[0]);
 
     private final UnsafeBuffer header = new UnsafeBuffer(new byte[Batch.HEADER_BYTES]);
     private final Batch batch = new Batch();
@@ -138,6 +136,7 @@ public final class ExtractReceiver {
         }
         Extract next = spares.isEmpty() ? new Extract() : spares.pop();
         next.bytes = wire.restBytes();
+        makeRoom(next.runs, next.bytes);
         next.runs.putBytes(0, wire.in(), wire.restOffset(), next.bytes);
         next.from = from;
         next.to = to;
@@ -158,7 +157,9 @@ public final class ExtractReceiver {
             writeAt -= readAt;
             readAt = 0;
         }
-        DirectBuffer runs = next.runs;
+        // A run has at least one byte, and its header grows by half.
+        makeRoom(kept, writeAt + 2 * next.bytes);
+        UnsafeBuffer runs = next.runs;
         for (int at = 0, length; next.bytes - at > Feeds.RUN_HEADER_BYTES; at += length) {
             long run = next.from + runs.getInt(at);
             length = Math.clamp(runs.getInt(at + Integer.BYTES), 0, next.bytes - at - Feeds.RUN_HEADER_BYTES);
@@ -183,12 +184,15 @@ public final class ExtractReceiver {
     }
 
     private Batch headerAt(long position) {
+        if (readAt < writeAt && kept.getLong(readAt) == position && endOf(readAt) >= position + Batch.HEADER_BYTES) {
+            return batch.wrap(kept, readAt + KEPT_HEADER_BYTES);
+        }
         copy(position, Batch.HEADER_BYTES, header);
         return batch.wrap(header, 0);
     }
 
     /** Copies the runs within that range, and leaves the rest of the buffer as it is. Returns where the last ends in the buffer. */
-    private int copy(long position, int length, MutableDirectBuffer into) {
+    private int copy(long position, int length, UnsafeBuffer into) {
         int filled = 0;
         for (int at = readAt; at < writeAt && kept.getLong(at) < position + length; at = after(at)) {
             long run = kept.getLong(at);
@@ -197,6 +201,12 @@ public final class ExtractReceiver {
             into.putBytes(start, kept, at + KEPT_HEADER_BYTES + (int) (position + start - run), filled - start);
         }
         return filled;
+    }
+
+    private static void makeRoom(UnsafeBuffer buffer, int bytes) {
+        if (buffer.capacity() < bytes) {
+            buffer.wrap(Arrays.copyOf(buffer.byteArray(), bytes + bytes / 2));
+        }
     }
 
     private long endOf(int run) {

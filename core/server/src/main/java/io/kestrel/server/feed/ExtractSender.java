@@ -31,7 +31,9 @@ final class ExtractSender {
     private final Session session;
     private final SentLedger ledger;
     private final ExtractEncoder extract = new ExtractEncoder();
+    /** The batch that the walk has reached. */
     private final Batch boundary = new Batch();
+
     private final UnsafeBuffer header = new UnsafeBuffer(new byte[Batch.HEADER_BYTES]);
     private int flow;
     private long progressDueNs = Long.MIN_VALUE;
@@ -114,12 +116,14 @@ final class ExtractSender {
         sentEnd = position;
         wantedEnd = end;
         long stride = index.stride();
-        int entry = emptyUntil < end ? index.nextWanted(reader, index.entryFrom(index.batchAt(emptyUntil))) : -1;
+        boundary.wrap(index.bytes, (int) (index.batchAt(Math.min(emptyUntil, index.end() - 1)) - stride));
+        int entry = index.nextWanted(reader, index.entryFrom(boundary.position()));
         int keptEnd = -1;
         int countedMessages = 0;
         for (; entry >= 0 && stride + keptEnd < wantedEnd; entry = index.nextWanted(reader, entry + 1)) {
             int batch = index.batchOffset(entry);
             if (batch >= keptEnd) {
+                boundary.wrap(index.bytes, batch);
                 header.putBytes(0, index.bytes, batch, Batch.HEADER_BYTES);
                 Batch.eraseChecksums(header, 0);
                 put(stride + batch, header, 0, Batch.HEADER_BYTES);
@@ -190,7 +194,9 @@ final class ExtractSender {
         if (end == index.end()) {
             extract.boundary(end).messagesBefore(index.messagesBeforeEnd());
         } else {
-            boundary.wrap(index.bytes, (int) (index.batchAt(end) - index.stride()));
+            if (end < boundary.position() || end >= boundary.end()) {
+                boundary.wrap(index.bytes, (int) (index.batchAt(end) - index.stride()));
+            }
             extract.boundary(boundary.position()).messagesBefore(boundary.messagesBefore());
         }
         extract.length((int) (end - sentEnd));
