@@ -99,7 +99,7 @@ public final class Bench {
         subscribers.board.setClock(rig.clock());
         try (Saboteur saboteur = new Saboteur(rig, local, subscribers, services, progress)) {
             Meters meters = new Meters(rig, local, subscribers, census);
-            watch(publishers, meters);
+            watch(publishers, subscribers, meters);
             meters.stop();
             List<Saboteur.Strike> strikes = saboteur.finish();
             drain(publishers::areDone, publishers::answers);
@@ -162,16 +162,19 @@ public final class Bench {
         }
     }
 
-    private void watch(Publishers publishers, Meters meters) throws InterruptedException {
+    private void watch(Publishers publishers, Subscribers subscribers, Meters meters) throws InterruptedException {
         long durationNs = rig.traffic().durationNs();
         long answers = publishers.answers();
+        long deliveries = subscribers.deliveries();
         for (long fromNs = 0; fromNs < durationNs; fromNs += SECOND_NS) {
             long toNs = Math.min(durationNs, fromNs + SECOND_NS);
             rig.clock().sleepUntil(toNs);
             meters.sample();
-            long earlier = answers;
-            answers = publishers.answers();
-            progress.accept(String.format(Locale.ROOT, "%6.1f s %,12d answered", toNs / 1e9, answers - earlier));
+            long answered = publishers.answers() - answers;
+            long delivered = subscribers.deliveries() - deliveries;
+            answers += answered;
+            deliveries += delivered;
+            progress.accept(String.format(Locale.ROOT, "%6.1f s %,12d answered %,15d delivered", toNs / 1e9, answered, delivered));
         }
     }
 
