@@ -12,6 +12,7 @@ final class Board {
 
     private static final int ORIGIN = 0;
     private static final int DAWDLE = 8;
+    private static final int ABSENT = 16;
     /** One more than the position, so that a new board says that nobody has found the stream. */
     private static final int POSITION = 0;
 
@@ -50,6 +51,15 @@ final class Board {
 
     long dawdleNs() {
         return words.getLongAcquire(DAWDLE);
+    }
+
+    /** From now on the subscribers with lower numbers than that are not polled. */
+    void setAbsent(int subscribers) {
+        words.putIntRelease(ABSENT, subscribers);
+    }
+
+    boolean isAbsent(int subscriber) {
+        return Integer.compareUnsigned(subscriber, words.getIntAcquire(ABSENT)) < 0;
     }
 
     void setProgress(int row, long slowestPosition, long deliveries) {

@@ -29,6 +29,7 @@ public record Fault(long atNs, Kind kind, long forNs) {
         PAUSE_READERS,
         STALL_SUBSCRIBER,
         SLOW_SUBSCRIBER,
+        SCATTER_SUBSCRIBERS,
         DROP_FOR_ALL_SUBSCRIBERS,
         NAK_WITHOUT_END;
 

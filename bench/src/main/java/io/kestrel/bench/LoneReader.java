@@ -28,7 +28,7 @@ final class LoneReader extends Reader {
         int work = 0;
         for (int i = 0; i < subscribers.length; i++) {
             try {
-                work += subscribers[i].poll(seats.get(i));
+                work += isPolled(i) ? subscribers[i].poll(seats.get(i)) : 0;
             } catch (KestrelException e) {
                 subscribers[i].close();
                 seats.get(i).onFailure(e);
@@ -47,7 +47,7 @@ final class LoneReader extends Reader {
     public long patienceNs() {
         long patienceNs = MAX_SLEEP_NS;
         for (int i = 0; i < subscribers.length; i++) {
-            patienceNs = seats.get(i).hasFailed ? patienceNs : Math.min(patienceNs, subscribers[i].patienceNs());
+            patienceNs = isPolled(i) ? Math.min(patienceNs, subscribers[i].patienceNs()) : patienceNs;
         }
         return patienceNs;
     }
@@ -60,6 +60,10 @@ final class LoneReader extends Reader {
     @Override
     long position(int seat) {
         return subscribers[seat].isLocated() ? subscribers[seat].position() : -1;
+    }
+
+    private boolean isPolled(int seat) {
+        return !seats.get(seat).hasFailed && !room.board().isAbsent(seats.get(seat).place.subscriber());
     }
 
     private Subscriber subscribe(Seating.Place place) {

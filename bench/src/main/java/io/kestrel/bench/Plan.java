@@ -167,6 +167,10 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
                         fault + " needs a relay that bench has started; add --relays 1.");
             } else if (fault.kind() == Fault.Kind.PAUSE_READERS) {
                 require(audience.housing().processes() > 0, fault + " needs a process; add --subscriber-processes 2.");
+            } else if (fault.kind() == Fault.Kind.SCATTER_SUBSCRIBERS) {
+                require(
+                        audience.subscribers() > 0 && audience.housing().groups() == 0,
+                        fault + " needs subscribers that each read for themselves; leave out --subscriber-groups.");
             } else if (fault.kind() == Fault.Kind.KILL_SERVICE) {
                 require(services.copies() > 0, fault + " needs a service; add --service-copies 2.");
             } else if (fault.kind() != Fault.Kind.STEP_DOWN) {

@@ -196,6 +196,16 @@ final class Saboteur implements AutoCloseable {
                 victim.resume();
                 return awaitComeback(fault);
             }
+            case SCATTER_SUBSCRIBERS -> {
+                // They leave one after another and return together, so each must replay from a place of its own.
+                int count = rig.plan().audience().subscribers();
+                for (int absent = 1; absent <= count; absent++) {
+                    subscribers.board.setAbsent(absent);
+                    rig.clock().sleepUntil(atNs + (undoneNs - atNs) / count * absent);
+                }
+                subscribers.board.setAbsent(0);
+                return awaitComeback(fault);
+            }
             case DROP_FOR_ALL_SUBSCRIBERS -> {
                 CommonLoss.Hole hole =
                         subscribers.commonLoss.open(streamBytes(LOSS_LEAD_NS), Math.max(1, streamBytes(fault.forNs())));

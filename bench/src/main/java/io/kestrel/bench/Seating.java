@@ -114,6 +114,7 @@ final class Seating {
     boolean strikes(Fault.Kind fault, Row row, Place place) {
         return switch (fault) {
             case STALL_SUBSCRIBER, SLOW_SUBSCRIBER -> place.subscriber == 0;
+            case SCATTER_SUBSCRIBERS -> row.kind == Kind.LONE;
             case PAUSE_READERS -> row.process == processToPause();
             case KILL_RELAY -> place.subscriber != REFERENCE && dependsOnFirstRelay(place);
             default -> false;

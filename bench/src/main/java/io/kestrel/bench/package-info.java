@@ -7,7 +7,8 @@
  *
  * <ul>
  *   <li>Load: {@code Traffic} says when messages are due; {@code Publishers} spreads gateways over loaders.
- *   <li>Checks: {@code Subscribers} spreads subscribers over readers; {@code Gallery} runs them alone, on another host.
+ *   <li>Checks: {@code Seating} spreads subscribers over threads and processes, and {@code Subscribers} runs them. Each has a {@code Seat}. Those
+ *       that read topics or blocks are held against a {@code Reference}. {@code Gallery} runs subscribers alone, on another host.
  *   <li>Faults: {@code Saboteur} injects them, most into the processes of a {@code LocalCluster}.
  *   <li>Measures: {@code Tally} and {@code Latencies} from the clients' side, {@code Meters} from the nodes'.
  *   <li>Output: {@code Result} fills in the {@code Scorecard}; {@code RunCharts} draws it.

@@ -99,6 +99,15 @@ class FanOutIT {
     }
 
     @Test
+    void subscribersThatReturnTogetherFromDifferentPlacesMissNothing() {
+        JsonNode result = run(BULKY + "--seconds 4 --subscribers 6 --whole-stream 3 --topics 50 --topics-each 5"
+                + " --fault 0s:scatter-subscribers:3s");
+
+        assertThat(result.get("fell_behind").asInt()).isPositive();
+        assertThat(result.get("subscribers_complete").asInt()).isEqualTo(6);
+    }
+
+    @Test
     void catchUpShowsItsProgressAndCarriesOnAcrossAPauseOfTheLeader() {
         JsonNode result = run(BULKY + "--seconds 5 --subscribers 1 --set replay_per_second=12MiB --fresh-dir " + folder
                 + " --fault 500ms:wipe-follower:500ms --fault 4s:pause-leader:300ms");
