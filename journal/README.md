@@ -169,6 +169,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [A relay's threads, its turns, and one digest for all its readers](sharing-a-datagrams-digest.md)
 - [Fan-out at scale: why the benchmark missed by a hundred times](fan-out-at-scale.md)
 - [The tail of deliveries to a crowd](tail-of-deliveries.md)
+- [The crowd at full size](the-crowd-at-full-size.md)
 - [Multicast from a follower to relays](multicast.md)
 - [Gateways publish through their host's relay](forwarding-relays.md)
 - [Forwarding on a crowded host](crowded-relays.md)

@@ -174,7 +174,8 @@ public final class Bench {
             long delivered = subscribers.deliveries() - deliveries;
             answers += answered;
             deliveries += delivered;
-            progress.accept(String.format(Locale.ROOT, "%6.1f s %,12d answered %,15d delivered", toNs / 1e9, answered, delivered));
+            progress.accept(String.format(
+                    Locale.ROOT, "%6.1f s %,12d answered %,15d delivered", toNs / 1e9, answered, delivered));
         }
     }
 

@@ -63,7 +63,8 @@ final class LoneReader extends Reader {
     }
 
     private boolean isPolled(int seat) {
-        return !seats.get(seat).hasFailed && !room.board().isAbsent(seats.get(seat).place.subscriber());
+        return !seats.get(seat).hasFailed
+                && !room.board().isAbsent(seats.get(seat).place.subscriber());
     }
 
     private Subscriber subscribe(Seating.Place place) {
