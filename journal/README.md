@@ -181,6 +181,8 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [A fast reader checks every message](checking-every-message.md)
 - [Groups: many subscribers on one reader](groups.md)
 - [Topics, filtered reading and limited keys](filtered-reading.md)
+- [Filters are sets, and windows count bytes sent](filters-are-sets.md)
+- [A key for a set of topics](keys-for-sets.md)
 
 ## The network and the host
 

@@ -11,7 +11,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -140,6 +143,32 @@ class PreviousReleaseIT {
             assertThat(send.get()).isEqualTo(positions);
             assertThat(cluster.metric(cluster.leader(), "kestrel_archive_lookups_total"))
                     .isPositive();
+        }
+    }
+
+    @Test
+    void filteredReadersOfEitherReleaseAreServedByEitherReleasesNodes() {
+        try (ProcessCluster cluster = foundedByPreviousRelease()) {
+            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
+            Path oldKey = PREVIOUS.in(cluster, () -> cluster.addKey("range", "--role=subscribe", "--topic=0-99"));
+            Path setKey = cluster.addKey("set", "--role=subscribe", "--topic=2,38");
+            String lines = ("x".repeat(1000) + "\n").repeat(1500);
+            for (int topic : List.of(2, 37, 38)) {
+                cluster.pub(lines, "--client=1", "--topic=" + topic, "--via=udp")
+                        .succeeds();
+            }
+            KeyChangesIT.restart(cluster, 0);
+            // More ranges than an older end takes.
+            Stream<String> topics = IntStream.range(0, 20).mapToObj(half -> "--topic=" + 2 * half);
+            List<String> flags = Stream.concat(topics, Stream.of("--via=udp", "--key=" + oldKey))
+                    .toList();
+            IntFunction<List<Entry>> read = node -> cluster.replay(
+                    Stream.concat(flags.stream(), Stream.of("--node=" + node)).toArray());
+
+            List<Entry> wanted = read.apply(0);
+            assertThat(wanted).hasSize(3000).isEqualTo(read.apply(1));
+            assertThat(PREVIOUS.in(cluster, () -> read.apply(0))).isEqualTo(wanted);
+            cluster.run("sub", "--node=1", "--timeout=1s", "--key", setKey).failsWith(1, "read several ranges");
         }
     }
 

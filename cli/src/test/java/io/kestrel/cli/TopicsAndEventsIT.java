@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +67,29 @@ class TopicsAndEventsIT {
                         .failsWith(1, "turned this subscriber away")
                         .stdout())
                 .isEmpty();
+    }
+
+    @Test
+    void keyForASetOfTopicsReadsThoseAloneAndOpensNothingOnceEdited() throws IOException {
+        Path key = cluster.folder.resolve("set.key");
+        cluster.run("key", "add", "--role=subscribe", "--topic", evenTopics(1000), "--topic=99999", "--out", key)
+                .succeeds();
+        for (int topic : List.of(10_000, 10_001, 11_998, 99_999)) {
+            cluster.pub(topic + "\n", "--client=40", "--topic=" + topic).succeeds();
+        }
+
+        assertThat(cluster.replay("--key", key)).extracting(Entry::payload).containsExactly("10000", "11998", "99999");
+        cluster.run("sub", "--topic=10001", "--key", key).failsWith(1, "may read only 1001 topics");
+        cluster.run("sub", "--topic", evenTopics(10_001)).failsWith(2, "the limit is 10000");
+
+        Files.writeString(key, Files.readString(key).replace("10000,", "10000-10001,"));
+        cluster.run("sub", "--from=start", "--timeout=1s", "--key", key).failsWith(1, "turned this subscriber away");
+    }
+
+    private static String evenTopics(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(half -> "" + (10_000 + 2 * half))
+                .collect(Collectors.joining(","));
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.kestrel.chaos.clients.Venue;
 import io.kestrel.chaos.history.Diary;
 import io.kestrel.chaos.history.Event;
 import io.kestrel.client.Settings;
+import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.harness.Program;
 import java.io.IOException;
@@ -48,7 +49,7 @@ final class Round {
         Map<String, String> settings = settings();
         try (Rig rig = new Rig(folder, plan.nodes(), plan.multicast() ? MULTICAST_RELAYS : 1, settings)) {
             rig.found();
-            Venue venue = new Venue(rig.cluster, rig.key, record);
+            Venue venue = new Venue(rig.cluster, rig.key, KeyFile.read(folder.resolve(KeyFile.NODE)), record);
             Trial trial = new Trial(venue, 0, plan.perSecond(), random.nextLong(), progress);
             // The copies draw their own random numbers, so that they do not change which node faults a seed gives.
             ServiceCopies copies = new ServiceCopies(rig, trial, ~seed);

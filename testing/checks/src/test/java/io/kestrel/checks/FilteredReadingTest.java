@@ -12,6 +12,7 @@ import io.kestrel.client.Via;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
+import io.kestrel.log.Ranges;
 import io.kestrel.log.Ring;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.world.Machine;
@@ -201,6 +202,80 @@ class FilteredReadingTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "false, 0.2"})
+    void keyForTheLargestSetIsSentThatSetAloneUntilItIsRevoked(boolean viaRelay, double loss) {
+        long relayAddress = rig.outside.address(8000);
+        if (viaRelay) {
+            Program program = rig.outside.start("relay");
+            new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), relayAddress, List.of())
+                    .workers()
+                    .forEach(program::run);
+        }
+        rig.hosts.forEach(node -> rig.fabric.makeLossy(node, home, loss));
+        Key key = keyFor(everyThirdTopic(Filter.MAX_RANGES));
+        publish(600);
+        List<Long> read = new ArrayList<>();
+        Subscriber.Options options = new Subscriber.Options(Via.AUTO, viaRelay ? List.of(relayAddress) : List.of());
+        Rig.subscribe(home.start("reader"), rig.cluster, key, From.START, options, message -> read.add(message.seq()));
+        List<Long> wanted = LongStream.rangeClosed(1, 600)
+                .filter(seq -> seq % TOPICS % 3 == 0)
+                .boxed()
+                .toList();
+        rig.await("it has its set", () -> read.size() == wanted.size());
+
+        rig.revoke(key);
+        publish(600);
+        rig.world.runFor(SECOND);
+
+        assertThat(read).isEqualTo(wanted);
+        assertThat(topicsOnTheWire()).containsExactly(0, 3, 6, 9, 12, 15, 18);
+    }
+
+    @Test
+    void readerOfManyTopicsIsSentNoneBetweenThem() {
+        Filter filter = Filter.ofTopics(everyThirdTopic(100)).orClients(5, 6);
+        for (int client = 8; client < 100; client += 2) {
+            filter = filter.orClient(client);
+        }
+        List<Long> read = new ArrayList<>();
+        rig.subscribe(
+                home.start("reader"),
+                From.START,
+                Subscriber.Options.DEFAULTS.with(filter),
+                message -> read.add(message.topic()));
+        byte[] payload = new byte[PAYLOAD_BYTES];
+        for (int topic = 0; topic < 300; topic++) {
+            Arrays.fill(payload, (byte) (topic % 3 == 0 ? 'A' : 'B'));
+            sender.publisher.offer(topic + 1, topic, new UnsafeBuffer(payload), 0, PAYLOAD_BYTES);
+        }
+        rig.await("it has its topics", () -> read.size() == 100);
+
+        assertThat(topicsOnTheWire()).containsExactly(0);
+    }
+
+    @Test
+    void keyThatShowsAnotherSetThanItsOwnIsSentNothing() {
+        publish(100);
+        Key key = keyFor(everyThirdTopic(100));
+        ReadLimit own = key.grant().readLimit();
+        Ranges more = Filter.ofTopics(own.topics()).orTopic(OWN).topics();
+        for (ReadLimit claimed : List.of(
+                own,
+                new ReadLimit(own.firstTopic(), own.endTopic(), own.flags(), more),
+                ReadLimit.of(more, false, key.grant().keyId()))) {
+            Grant grant = new Grant(key.grant().keyId(), Grant.Role.SUBSCRIBE, 0, 0, claimed);
+            pull(new Key(key.clusterId(), grant, key.write(), null), Filter.topic(OWN), 0);
+        }
+        pull(key, null, 0);
+        rig.world.runFor(2 * SECOND);
+        assertThat(topicsOnTheWire()).isEmpty();
+
+        pull(key, Filter.topic(3), 0);
+        rig.world.runFor(SECOND);
+        assertThat(topicsOnTheWire()).containsExactly(3);
+    }
+
+    @ParameterizedTest
     @CsvSource({"600, 7", "600, 15", "1400, 7", "1400, 15", "1400, 19"})
     void filteredReaderBehindANarrowPathGetsItsWholeReplayPromptly(int pathBytes, int lastTopic) {
         publish(3000);
@@ -221,6 +296,15 @@ class FilteredReadingTest {
         rig.world.runFor(500 * MS);
 
         assertThat(read).isEqualTo(wanted);
+    }
+
+    private static Ranges everyThirdTopic(int count) {
+        return Filter.ofTopics(LongStream.range(0, count).map(each -> 3 * each).toArray())
+                .topics();
+    }
+
+    private Key keyFor(Ranges topics) {
+        return rig.nodeKey.issue(new Grant(78, Grant.Role.SUBSCRIBE, 0, 0, ReadLimit.of(topics, false, 78)));
     }
 
     /** Reads below the {@link Subscriber}, which would refuse to ask. {@code filter} may be null. */

@@ -27,6 +27,9 @@ public final class Venue {
 
     public final Cluster cluster;
     public final Key key;
+    /** From which limited keys are made; null unless the cluster is the run's own. */
+    final Key nodeKey;
+
     public final Host host;
     /** Some positions that publishers were told, from which a subscriber may therefore start. */
     public final NavigableSet<Long> landmarks = new ConcurrentSkipListSet<>();
@@ -44,6 +47,11 @@ public final class Venue {
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
     public Venue(Cluster cluster, Key key, Path folder) {
+        this(cluster, key, null, folder);
+    }
+
+    public Venue(Cluster cluster, Key key, Key nodeKey, Path folder) {
+        this.nodeKey = nodeKey;
         this.cluster = cluster;
         this.key = key;
         this.host = Hosts.of(cluster);
