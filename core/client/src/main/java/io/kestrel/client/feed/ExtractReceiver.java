@@ -8,7 +8,6 @@ import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractDecoder;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -25,10 +24,7 @@ public final class ExtractReceiver {
 
     private static final int FAR_ROOM_BYTES = 32 << 20;
 
-    /** A kept run starts with its position and its length. */
-    private static final int KEPT_HEADER_BYTES = Long.BYTES + Integer.BYTES;
-
-    /** One datagram. */
+    /** One datagram. Its runs are named by their offsets in it. Two datagrams may overlap, and then agree. */
     private static final class Extract {
         final UnsafeBuffer runs = new UnsafeBuffer(new byte[0]);
         int bytes;
@@ -36,6 +32,25 @@ public final class ExtractReceiver {
         long to;
         long boundary;
         long messagesBeforeBoundary;
+        int unreadRun;
+        Extract next;
+
+        boolean hasRun(int run) {
+            return bytes - run > Feeds.RUN_HEADER_BYTES;
+        }
+
+        long startOf(int run) {
+            return from + runs.getInt(run);
+        }
+
+        long endOf(int run) {
+            return Math.min(to, startOf(run) + after(run) - run - Feeds.RUN_HEADER_BYTES);
+        }
+
+        int after(int run) {
+            int data = run + Feeds.RUN_HEADER_BYTES;
+            return data + Math.clamp(runs.getInt(run + Integer.BYTES), 0, bytes - data);
+        }
     }
 
     final ExtractDecoder extract = new ExtractDecoder();
@@ -44,14 +59,14 @@ public final class ExtractReceiver {
     private final Queue<Extract> early = new PriorityQueue<>(Comparator.comparingLong(it -> it.from));
 
     private final ArrayDeque<Extract> spares = new ArrayDeque<>();
-    /** From {@link #readAt} to {@link #writeAt}: the unread runs before {@link #joinedEnd}, in order. */
-    private final UnsafeBuffer kept = new UnsafeBuffer(new byte[0]);
-
     private final UnsafeBuffer header = new UnsafeBuffer(new byte[Batch.HEADER_BYTES]);
     private final Batch batch = new Batch();
 
-    private int readAt;
-    private int writeAt;
+    /** The list of the unread extracts before {@link #joinedEnd}, in order. The first is null if it is empty. */
+    private Extract first;
+
+    private Extract last;
+    private int unreadBytes;
     private int earlyBytes;
     private long joinedEnd;
     private long joinedBytes;
@@ -89,10 +104,16 @@ public final class ExtractReceiver {
 
     /** The start of the first batch that was sent from that position on, or {@link #wholeEnd}. All before that position is forgotten. */
     public long nextBatch(long position) {
-        while (readAt < writeAt && endOf(readAt) <= position) {
-            readAt = after(readAt);
+        for (; first != null; first = first.next) {
+            for (; first.hasRun(first.unreadRun); first.unreadRun = first.after(first.unreadRun)) {
+                if (first.endOf(first.unreadRun) > Math.max(position, first.startOf(first.unreadRun))) {
+                    return Math.max(position, Math.min(first.startOf(first.unreadRun), wholeEnd));
+                }
+            }
+            unreadBytes -= Feeds.weightOfExtract(first.bytes);
+            spares.push(first);
         }
-        return Math.max(position, readAt < writeAt ? Math.min(kept.getLong(readAt), wholeEnd) : wholeEnd);
+        return Math.max(position, wholeEnd);
     }
 
     /** How many bytes have ever come in order. */
@@ -102,22 +123,21 @@ public final class ExtractReceiver {
 
     /** How many bytes may be sent beyond those. */
     int roomBytes(boolean isFar) {
-        return Math.max(0, (isFar ? FAR_ROOM_BYTES : NEAR_ROOM_BYTES) - (writeAt - readAt));
+        return Math.max(0, (isFar ? FAR_ROOM_BYTES : NEAR_ROOM_BYTES) - unreadBytes);
     }
 
     void restartAt(long position) {
         wholeEnd = position;
-        readAt = writeAt;
+        first = null;
+        unreadBytes = 0;
         dropUnfinished();
     }
 
     /** Forgets all after {@link #wholeEnd}, and returns that. A source of an earlier version may send more of a batch, so two cannot share one. */
     long dropUnfinished() {
-        int at = readAt;
-        for (; at < writeAt && kept.getLong(at) < wholeEnd; at = after(at)) {
-            kept.putInt(at + Long.BYTES, (int) (Math.min(endOf(at), wholeEnd) - kept.getLong(at)));
+        for (Extract each = first; each != null; each = each.next) {
+            each.to = Math.min(each.to, wholeEnd);
         }
-        writeAt = at;
         early.clear();
         earlyBytes = 0;
         joinedEnd = wholeEnd;
@@ -129,51 +149,39 @@ public final class ExtractReceiver {
         long from = extract.position();
         long to = from + extract.length();
         long boundary = extract.boundary();
-        boolean hasRoom = (from <= joinedEnd ? writeAt - readAt : earlyBytes) < 2 * FAR_ROOM_BYTES;
+        boolean hasRoom = (from <= joinedEnd ? unreadBytes : earlyBytes) < 2 * FAR_ROOM_BYTES;
         boolean isSound = from >= 0 && from < to && boundary <= to && boundary % Frame.ALIGNMENT == 0;
         if (!hasRoom || !isSound || !window.accept(from, to, nowNs)) {
             return false;
         }
         Extract next = spares.isEmpty() ? new Extract() : spares.pop();
         next.bytes = wire.restBytes();
-        makeRoom(next.runs, next.bytes);
+        if (next.runs.capacity() < next.bytes) {
+            next.runs.wrap(new byte[next.bytes]);
+        }
         next.runs.putBytes(0, wire.in(), wire.restOffset(), next.bytes);
         next.from = from;
         next.to = to;
         next.boundary = boundary;
         next.messagesBeforeBoundary = extract.messagesBefore();
+        next.unreadRun = 0;
+        next.next = null;
         early.add(next);
         earlyBytes += Feeds.weightOfExtract(next.bytes);
         while (!early.isEmpty() && early.peek().from <= joinedEnd) {
-            join(early.peek());
-            spares.push(early.poll());
+            join(early.poll());
         }
         return true;
     }
 
     private void join(Extract next) {
-        if (readAt >= writeAt - readAt) {
-            kept.putBytes(0, kept, readAt, writeAt - readAt);
-            writeAt -= readAt;
-            readAt = 0;
+        if (first == null) {
+            first = next;
+        } else {
+            last.next = next;
         }
-        // A run has at least one byte, and its header grows by half.
-        makeRoom(kept, writeAt + 2 * next.bytes);
-        UnsafeBuffer runs = next.runs;
-        for (int at = 0, length; next.bytes - at > Feeds.RUN_HEADER_BYTES; at += length) {
-            long run = next.from + runs.getInt(at);
-            length = Math.clamp(runs.getInt(at + Integer.BYTES), 0, next.bytes - at - Feeds.RUN_HEADER_BYTES);
-            at += Feeds.RUN_HEADER_BYTES;
-            long start = Math.max(run, joinedEnd);
-            int bytes = (int) (Math.min(run + length, next.to) - start);
-            if (start < next.to && bytes > 0) {
-                kept.putLong(writeAt, start);
-                kept.putInt(writeAt + Long.BYTES, bytes);
-                kept.putBytes(writeAt + KEPT_HEADER_BYTES, runs, at + (int) (start - run), bytes);
-                writeAt = after(writeAt);
-                joinedEnd = start + bytes;
-            }
-        }
+        last = next;
+        unreadBytes += Feeds.weightOfExtract(next.bytes);
         earlyBytes -= Feeds.weightOfExtract(next.bytes);
         joinedBytes += Feeds.weightOfExtract(next.bytes);
         joinedEnd = Math.max(joinedEnd, next.to);
@@ -184,8 +192,9 @@ public final class ExtractReceiver {
     }
 
     private Batch headerAt(long position) {
-        if (readAt < writeAt && kept.getLong(readAt) == position && endOf(readAt) >= position + Batch.HEADER_BYTES) {
-            return batch.wrap(kept, readAt + KEPT_HEADER_BYTES);
+        int run = first.unreadRun;
+        if (first.startOf(run) == position && first.endOf(run) >= position + Batch.HEADER_BYTES) {
+            return batch.wrap(first.runs, run + Feeds.RUN_HEADER_BYTES);
         }
         copy(position, Batch.HEADER_BYTES, header);
         return batch.wrap(header, 0);
@@ -194,26 +203,19 @@ public final class ExtractReceiver {
     /** Copies the runs within that range, and leaves the rest of the buffer as it is. Returns where the last ends in the buffer. */
     private int copy(long position, int length, UnsafeBuffer into) {
         int filled = 0;
-        for (int at = readAt; at < writeAt && kept.getLong(at) < position + length; at = after(at)) {
-            long run = kept.getLong(at);
-            int start = (int) Math.max(0, run - position);
-            filled = (int) Math.min(length, endOf(at) - position);
-            into.putBytes(start, kept, at + KEPT_HEADER_BYTES + (int) (position + start - run), filled - start);
+        long end = position + length;
+        // An extract that has been dropped ends before it starts, and may precede those that replace it.
+        for (Extract each = first; each != null && (each.from < end || each.to <= each.from); each = each.next) {
+            for (int run = each.unreadRun; each.hasRun(run) && each.startOf(run) < end; run = each.after(run)) {
+                long start = Math.max(position, each.startOf(run));
+                int bytes = (int) (Math.min(end, each.endOf(run)) - start);
+                if (bytes > 0) {
+                    int data = run + Feeds.RUN_HEADER_BYTES + (int) (start - each.startOf(run));
+                    into.putBytes((int) (start - position), each.runs, data, bytes);
+                    filled = Math.max(filled, (int) (start - position) + bytes);
+                }
+            }
         }
         return filled;
-    }
-
-    private static void makeRoom(UnsafeBuffer buffer, int bytes) {
-        if (buffer.capacity() < bytes) {
-            buffer.wrap(Arrays.copyOf(buffer.byteArray(), bytes + bytes / 2));
-        }
-    }
-
-    private long endOf(int run) {
-        return kept.getLong(run) + kept.getInt(run + Long.BYTES);
-    }
-
-    private int after(int run) {
-        return run + KEPT_HEADER_BYTES + kept.getInt(run + Long.BYTES);
     }
 }
