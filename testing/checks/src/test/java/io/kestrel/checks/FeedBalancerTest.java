@@ -6,7 +6,9 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
+import io.kestrel.server.feed.Feed;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.Counterfeit;
 import io.kestrel.sim.seeds.OnManySeeds;
@@ -34,6 +36,7 @@ class FeedBalancerTest extends RelayFixture {
     private final Relay relay = startRelay(relayProgram, new Relay.Options(8));
     private final long relayAddress = addressOn(relayHost);
     private final Cluster cluster = rig.cluster.withRelays(List.of(relayAddress));
+    private Filter filter = Filter.ALL;
 
     /** A subscriber with a key of its own, which checks each message. Two with the same seed choose the same session IDs. */
     private final class Visitor {
@@ -46,7 +49,7 @@ class FeedBalancerTest extends RelayFixture {
             Host host =
                     new Host(own.clock(), own.wallClock(), new SplittableRandom(seed), own.memory(), own.networks());
             Network network = host.networks().get();
-            Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of(relayAddress));
+            Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of(relayAddress)).with(filter);
             subscriber = new Subscriber(host, network, cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.LIVE, options);
             Rig.run(
                     program,
@@ -144,6 +147,22 @@ class FeedBalancerTest extends RelayFixture {
         // timeout.
         rig.world.runFor(2 * World.SECOND + Feeds.SESSION_TIMEOUT_NS + 200 * World.MS);
         assertThat(relay.counters().get(Counter.SUBSCRIBERS)).isEqualTo(READERS);
+    }
+
+    @Test
+    void filteredReadersAreEvenedOutTooAndMissNothingOnALossyNetwork() {
+        filter = Filter.ofTopics(LongStream.range(0, 100).map(half -> 2 * half).toArray())
+                .orClient(1);
+        rig.fabric.setWeather(new Weather(0.03, 0.05, 0.01, 0.02, World.MS));
+        List<Visitor> visitors = LongStream.range(0, 24).mapToObj(Visitor::new).toList();
+        for (int step = 0; step < 60; step++) {
+            publishBursts(1);
+            rig.world.runFor(30 * World.MS);
+        }
+
+        assertAllGetTheNextBursts(visitors);
+        assertThat(relay.workers().stream().filter(Feed.class::isInstance).map(feed -> ((Feed) feed).readers()))
+                .containsOnly(3);
     }
 
     private List<Visitor> settle(int count) {

@@ -24,7 +24,7 @@ final class ExtractSender {
     private static final int LEAST_ROOM_BYTES = 256;
 
     /** Its number among the {@link FilteredReaders}. */
-    final int reader;
+    private final int reader;
 
     private final Feed feed;
     private final Wire wire;
@@ -35,7 +35,7 @@ final class ExtractSender {
     private final Batch boundary = new Batch();
 
     private final UnsafeBuffer header = new UnsafeBuffer(new byte[Batch.HEADER_BYTES]);
-    private int flow;
+    private final int flow;
     private long progressDueNs = Long.MIN_VALUE;
     /** Nothing that is wanted lies between what has been sent and here, but the reader has not been told so. */
     private long heldBackEnd;
@@ -58,17 +58,13 @@ final class ExtractSender {
     private long runEnd;
     private int runAt;
 
-    ExtractSender(Feed feed, Session session, SentLedger ledger, int reader) {
+    ExtractSender(Feed feed, Session session, SentLedger ledger, int reader, int flow) {
         this.feed = feed;
         this.wire = feed.wire;
         this.session = session;
         this.ledger = ledger;
         this.reader = reader;
-    }
-
-    void startFlow(int newFlow) {
-        flow = newFlow;
-        heldBackEnd = 0;
+        this.flow = flow;
     }
 
     long heldBackEnd() {

@@ -278,13 +278,18 @@ public final class Feed implements Worker {
     /** Gives up a session, which another feed may then {@link #adopt}. */
     FeedBalancer.Handover release(SubscriberSession reader) {
         subscriberSessions.close(reader);
-        return new FeedBalancer.Handover(reader.session, streamId);
+        return new FeedBalancer.Handover(reader.session, streamId, reader.sender.filter.accepted());
     }
 
     /** Returns whether it took the session. A session must not outlive its stream, even on its way between two feeds. */
     boolean adopt(FeedBalancer.Handover handover) {
         endSessionsOfEarlierStream();
-        return handover.streamId() == streamId && subscriberSessions.admit(handover.session(), false, nowNs);
+        boolean isAdmitted =
+                handover.streamId() == streamId && subscriberSessions.admit(handover.session(), false, nowNs);
+        if (isAdmitted && handover.filter() != null) {
+            subscriberSessions.get(handover.session().id()).sender.filter.adopt(handover.filter());
+        }
+        return isAdmitted;
     }
 
     private void dispatch(int type, long from) {
@@ -315,7 +320,7 @@ public final class Feed implements Worker {
             return true;
         }
         if (type == ReaderFilterDecoder.TEMPLATE_ID) {
-            return subscriberSession.sender.onFilter();
+            return subscriberSession.sender.filter.onPart();
         }
         if (type == GroupHeardDecoder.TEMPLATE_ID) {
             return subscriberSession.member != null && multicast.onHeard(subscriberSession.member);

@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.log.Filter;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
@@ -30,7 +31,8 @@ final class FeedBalancer {
     /** Shares that differ by less than one part in this many are even enough. */
     private static final int TOLERANCE = 8;
 
-    record Handover(Session session, long streamId) {}
+    /** @param filter null unless the reader has one */
+    record Handover(Session session, long streamId, Filter filter) {}
 
     private static final class Route {
         FeedBalancer owner;
@@ -118,7 +120,7 @@ final class FeedBalancer {
         }
     }
 
-    /** The open demand goes with the session, and starts the reader's flow at the other feed. It would not bring a filter along. */
+    /** The open demand goes with the session, and starts the reader's flow at the other feed. */
     private boolean tryHandOver(SubscriberSession reader) {
         FeedBalancer lightest = this;
         for (FeedBalancer other : group) {
@@ -128,7 +130,7 @@ final class FeedBalancer {
         mayHandOver = readers.get() > fewest + 1 + fewest / TOLERANCE;
         Session session = reader.session;
         if (!mayHandOver
-                || !reader.takesWholeStreamOf(feed.terms.historyId())
+                || !reader.readsHistory(feed.terms.historyId())
                 || feed.seekService.owesAnswerTo(reader)
                 || !feed.wire.peek(session.key())
                 || !feed.wire.read(demand)

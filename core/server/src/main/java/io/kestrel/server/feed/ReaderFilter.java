@@ -6,8 +6,6 @@ import io.kestrel.transport.Session;
 
 /** Takes one session's filter in, and keeps the reader among the {@link FilteredReaders} if its key allows that filter. A session has only one. */
 final class ReaderFilter {
-    static final int NONE = -1;
-
     private final Feed feed;
     private final Session session;
 
@@ -15,7 +13,8 @@ final class ReaderFilter {
     private FilterTransfer transfer;
 
     private boolean isRefused;
-    private int reader = NONE;
+    private Filter accepted;
+    private int reader;
     /** Its share of the ranges for which the feeds have room. */
     private int heldRanges;
 
@@ -24,14 +23,19 @@ final class ReaderFilter {
         this.session = session;
     }
 
-    /** Its number among the {@link FilteredReaders}, or {@link #NONE}. */
+    /** Null until the whole filter has come, and has been allowed. */
+    Filter accepted() {
+        return accepted;
+    }
+
+    /** Once it is accepted, the reader's number among the {@link FilteredReaders}. */
     int reader() {
         return reader;
     }
 
     /** Takes the open datagram, and returns false if it is malformed or asks for more than the key allows. */
     boolean onPart() {
-        if (reader != NONE || isRefused) {
+        if (accepted != null || isRefused) {
             return !isRefused;
         }
         if (transfer == null) {
@@ -39,36 +43,47 @@ final class ReaderFilter {
             if (transfer == null) {
                 return false;
             }
-            heldRanges = transfer.ranges() > FilterTransfer.PART_RANGES ? transfer.ranges() : 0;
-            if (!feed.feedGroup.holdRanges(heldRanges)) {
+            if (!hold(transfer.ranges())) {
                 close();
                 return true;
             }
         }
         boolean isPart = transfer.take(feed.wire);
         if (transfer.isComplete()) {
-            Filter filter = transfer.allowedBy(session.grant());
+            accepted = transfer.allowedBy(session.grant());
             transfer = null;
-            isRefused = filter == null;
-            reader = isRefused ? NONE : feed.indexes.readers.add(filter, session.grant());
+            isRefused = accepted == null;
+            reader = isRefused ? 0 : feed.indexes.readers.add(accepted, session.grant());
         }
         return isPart && !isRefused;
     }
 
+    /** The session comes from another feed, which had accepted that filter and has just given up its room for it. */
+    void adopt(Filter filter) {
+        hold(filter.topics().count() + filter.clients().count());
+        accepted = filter;
+        reader = feed.indexes.readers.add(accepted, session.grant());
+    }
+
     /** The reader has asked for a filtered flow. */
     void askIfIncomplete() {
-        if (reader == NONE && !isRefused && session.version() >= FilterTransfer.SINCE_VERSION) {
+        if (accepted == null && !isRefused && session.version() >= FilterTransfer.SINCE_VERSION) {
             FilterTransfer.ask(transfer, session, feed.wire, feed.socket);
         }
     }
 
     void close() {
-        if (reader != NONE) {
+        if (accepted != null) {
             feed.indexes.readers.remove(reader);
         }
         feed.feedGroup.holdRanges(-heldRanges);
         heldRanges = 0;
         transfer = null;
-        reader = NONE;
+    }
+
+    /** Returns whether there is room. A filter of one part always has it. */
+    private boolean hold(int ranges) {
+        heldRanges = ranges > FilterTransfer.PART_RANGES ? ranges : 0;
+        return feed.feedGroup.holdRanges(heldRanges);
     }
 }

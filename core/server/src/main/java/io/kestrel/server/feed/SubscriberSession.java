@@ -114,8 +114,12 @@ final class SubscriberSession {
         return flowing;
     }
 
+    boolean readsHistory(long historyId) {
+        return flowing && sender.history() == historyId;
+    }
+
     boolean takesWholeStreamOf(long historyId) {
-        return flowing && sender.sendsWholeStreamOf(historyId);
+        return readsHistory(historyId) && !sender.isFiltered();
     }
 
     boolean needsArchive() {

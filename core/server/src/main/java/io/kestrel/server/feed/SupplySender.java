@@ -23,11 +23,12 @@ final class SupplySender implements SendWindow.Source {
     /** For a relay that is busy. Each turn wakes the reader, and draws a status from it. */
     private static final int LONG_TURN_BYTES = 4 * SubscriberSession.TURN_BYTES;
 
+    final ReaderFilter filter;
+
     private final Feed feed;
     private final Session session;
     private final SendWindow sendWindow;
     private final SentLedger ledger = new SentLedger();
-    private final ReaderFilter filter;
     private final boolean isPeer;
 
     private int flow;
@@ -36,7 +37,7 @@ final class SupplySender implements SendWindow.Source {
 
     private StrideCache.Ticket strides;
     private boolean isFiltered;
-    /** Null until the reader has sent a filter that its key allows. */
+    /** Of a filtered flow; null until the reader has sent a filter that its key allows. */
     private ExtractSender extracts;
     /** A filtered reader of version 8 has room by positions, up to this one. */
     private long roomEnd;
@@ -61,8 +62,12 @@ final class SupplySender implements SendWindow.Source {
         return flow;
     }
 
-    boolean sendsWholeStreamOf(long historyId) {
-        return !isFiltered && history == historyId;
+    long history() {
+        return history;
+    }
+
+    boolean isFiltered() {
+        return isFiltered;
     }
 
     /** How far the stream has been sent. */
@@ -106,9 +111,8 @@ final class SupplySender implements SendWindow.Source {
         if (!isFiltered) {
             return session.grant().mayReadEverything();
         }
-        if (extracts != null) {
-            extracts.startFlow(flow);
-        } else if (demand.wantsOffer() != 0) {
+        extracts = filter.accepted() == null ? null : new ExtractSender(feed, session, ledger, filter.reader(), flow);
+        if (demand.wantsOffer() != 0) {
             filter.askIfIncomplete();
         }
         return extracts != null;
@@ -174,15 +178,6 @@ final class SupplySender implements SendWindow.Source {
 
     boolean isMissing() {
         return stuck && nowNs < missingUntilNs;
-    }
-
-    /** As {@link ReaderFilter#onPart}. */
-    boolean onFilter() {
-        boolean isUnderstood = filter.onPart();
-        if (extracts == null && filter.reader() != ReaderFilter.NONE) {
-            extracts = new ExtractSender(feed, session, ledger, filter.reader());
-        }
-        return isUnderstood;
     }
 
     void close() {
