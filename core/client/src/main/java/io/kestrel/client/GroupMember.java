@@ -55,7 +55,9 @@ public final class GroupMember implements AutoCloseable {
     volatile boolean isClosed;
     RuntimeException failure;
     /** Whether it has held its neighbours up, and so must have a reader to itself. */
-    boolean isAside;
+    volatile boolean isAside;
+
+    boolean wantsAside;
     /** As {@link Turns#current}, of the last call of its handler. */
     long turn;
 
@@ -115,6 +117,19 @@ public final class GroupMember implements AutoCloseable {
     /** Whether it has been told that it fell behind or lost its source, and not yet the opposite. Any thread may ask. */
     public boolean isBehind() {
         return isBehind || lacksSource;
+    }
+
+    /**
+     * For a handler that is about to be slow: from its next call on it has a reader to itself, and in a {@link SubscriptionGroup} a thread too. The
+     * group does that by itself, but only once the neighbours have waited for an eighth of {@code behind_after}.
+     */
+    public void stepAside() {
+        wantsAside = !isAside;
+    }
+
+    /** Whether it has been set aside. It comes back once it is live, after five seconds at the earliest. */
+    public boolean isAside() {
+        return isAside;
     }
 
     /** Leaves the group. If another thread than the handler's calls this, one last call of the handler may be under way. */

@@ -409,6 +409,11 @@ final class GroupReader implements Subscriber.Handler {
         if (checkTick() && isServed(member)) {
             blame(member);
         }
+        if (member.wantsAside && isServed(member)) {
+            member.wantsAside = false;
+            member.isAside = true;
+            leave(member, null);
+        }
     }
 
     private boolean checkTick() {
@@ -431,8 +436,7 @@ final class GroupReader implements Subscriber.Handler {
         lagAtLastTick = lag;
         if (losesGround && admitted + waiting.size() > 1 && ++member.strikes >= STRIKES) {
             member.strikes = 0;
-            member.isAside = true;
-            leave(member, null);
+            member.stepAside();
         }
     }
 

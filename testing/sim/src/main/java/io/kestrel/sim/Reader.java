@@ -7,9 +7,7 @@ import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
 import io.kestrel.sim.check.Reading;
-import io.kestrel.sim.check.Timeliness;
 import io.kestrel.sim.world.Machine;
-import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.RandomStream;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
@@ -17,21 +15,29 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A process that subscribes. */
-final class Reader extends Actor {
-    private final Reading check;
-    private final Timeliness timeliness;
-    private final Subscriber subscriber;
+/** A process that subscribes, alone or as a group. */
+abstract class Reader extends Actor {
     private final List<Long> namedFeeds;
 
-    private Reader(Venue venue, Machine machine, From from, Subscriber.Options options) {
+    Reader(Venue venue, Machine machine, Subscriber.Options options) {
         super(venue, machine, "reader");
         this.namedFeeds = options.feeds();
-        this.check = new Reading(world, venue.chronicle, from, options.filter(), program.toString());
-        this.timeliness =
-                new Timeliness(venue.commits, machine, venue.plan.settings().behindAfterNs(), from, check);
+    }
+
+    static Reader start(Venue venue, Machine machine, From from, Subscriber.Options options) {
+        return new LoneReader(venue, machine, from, options).run(options);
+    }
+
+    final Reader run(Subscriber.Options options) {
+        world.note("%s starts with %s", this, options);
+        program.run(this);
+        venue.readers.add(this);
+        return this;
+    }
+
+    /** A reader of one range of topics is given a key that may read nothing else. */
+    final Key keyFor(Filter filter) {
         Key key = venue.key(Grant.Role.SUBSCRIBE, 0, 0);
-        Filter filter = options.filter();
         if (!filter.passesEvents()
                 && filter.topics().count() > 0
                 && filter.clients().count() == 0) {
@@ -39,20 +45,25 @@ final class Reader extends Actor {
             Filter readable = isWider ? filter.orTopic(0) : filter;
             key = LimitedReader.keyFor(venue, key.grant().keyId(), readable.topics());
         }
-        this.subscriber = new Subscriber(program.host(), network(), venue.cluster, key, from, options);
-    }
-
-    static Reader start(Venue venue, Machine machine, From from, Subscriber.Options options) {
-        Reader reader = new Reader(venue, machine, from, options);
-        venue.world.note("%s starts with %s", reader.check, options);
-        reader.program.run(reader);
-        venue.readers.add(reader);
-        return reader;
+        return key;
     }
 
     /** On any host, from any kind of place, by any route. */
     static Reader startAnywhere(Venue venue) {
         RandomStream random = venue.world.stream("start of a reader");
+        List<From> places = places(venue, random);
+        long oneFeed = venue.cluster.feedAddress(random.oneOf(venue.members).id);
+        Subscriber.Options options = new Subscriber.Options(
+                random.chance(0.7) ? Via.AUTO : Via.UDP, random.chance(0.2) ? List.of(oneFeed) : List.of());
+        Machine host = venue.anyHost(random);
+        From from = random.oneOf(places);
+        options = options.with(anyFilter(venue.world.stream("filter of a reader")));
+        return venue.world.stream("whether a reader is a group").chance(0.3)
+                ? new ReaderGroup(venue, host, from, options).run(options)
+                : start(venue, host, from, options);
+    }
+
+    static List<From> places(Venue venue, RandomStream random) {
         List<From> places = new ArrayList<>(List.of(From.START, From.LIVE, From.LIVE));
         if (!venue.chronicle.entries().isEmpty()) {
             Entry entry =
@@ -62,14 +73,10 @@ final class Reader extends Actor {
             places.add(From.number(entry.number()));
             places.add(From.time(Instant.EPOCH.plusNanos(entry.timeNs() - random.nextInt(2))));
         }
-        long oneFeed = venue.cluster.feedAddress(random.oneOf(venue.members).id);
-        Subscriber.Options options = new Subscriber.Options(
-                random.chance(0.7) ? Via.AUTO : Via.UDP, random.chance(0.2) ? List.of(oneFeed) : List.of());
-        return start(venue, venue.anyHost(random), random.oneOf(places), options.with(anyFilter(venue)));
+        return places;
     }
 
-    private static Filter anyFilter(Venue venue) {
-        RandomStream random = venue.world.stream("filter of a reader");
+    static Filter anyFilter(RandomStream random) {
         Filter byTopic = Filter.topic(random.nextInt(Entry.TOPICS));
         Filter filter = random.chance(0.6)
                 ? Filter.ALL
@@ -97,7 +104,7 @@ final class Reader extends Actor {
 
     /** Whether its only node has left, and it has been told that it has no source. */
     boolean knowsThatItIsStranded() {
-        return isKeptToRemovedNode() && subscriber.lacksSource();
+        return isKeptToRemovedNode() && lacksSource();
     }
 
     /** Whether its only source is a node that has left the cluster, even one whose host has been vacated since. */
@@ -123,50 +130,22 @@ final class Reader extends Actor {
                         .anyMatch(member -> isKeptTo(member) && member.state().oldest() > keptFrom);
     }
 
-    Via via() {
-        return subscriber.via();
-    }
-
-    /** Negative until it has found its place. */
-    long position() {
-        return subscriber.isLocated() ? subscriber.position() : -1;
-    }
-
-    boolean isFinished() {
-        return !isAlive() || check.hasReachedTheEnd();
-    }
-
-    @Override
-    public int doWork() {
-        try {
-            long before = world.count(Mark.DELIVERED);
-            int work = subscriber.poll(timeliness);
-            if (subscriber.isLocated()) {
-                check.onPosition(subscriber.position());
-            }
-            if (world.count(Mark.DELIVERED) > before && via() == Via.SHM) {
-                world.mark(Mark.DELIVERED_THROUGH_MEMORY);
-            }
-            return work;
-        } catch (KestrelException error) {
-            boolean isToldOfRemoval =
-                    isKeptToRemovedNode() && error.getMessage().contains("has left the cluster");
-            if (!isToldOfRemoval) {
-                check.onError(error, subscriber.isLocated(), subscriber.position(), isTiedToANodeThatKeepsLess());
-            }
-            subscriber.close();
-            program.kill();
-            return 0;
+    /** Fails the run unless that reader was right to give up. */
+    final void checkError(KestrelException error, Reading check, boolean isLocated, long position) {
+        if (!isKeptToRemovedNode() || !error.getMessage().contains("has left the cluster")) {
+            check.onError(error, isLocated, position, isTiedToANodeThatKeepsLess());
         }
     }
 
-    @Override
-    public long patienceNs() {
-        return subscriber.patienceNs();
+    /** How a lone subscriber is reading. */
+    Via via() {
+        return Via.AUTO;
     }
 
-    @Override
-    public String toString() {
-        return check + " via " + via() + " at " + (subscriber.isLocated() ? subscriber.position() : "no position");
-    }
+    abstract boolean lacksSource();
+
+    /** Negative until it has found its place. */
+    abstract long position();
+
+    abstract boolean isFinished();
 }

@@ -40,6 +40,8 @@ public final class Audience {
         }
         threads.add(venue.start(
                 "filtered", (network, diary) -> new FilterAudit(venue, network, diary).run(end, patienceNs)));
+        threads.add(
+                venue.start("group", (network, diary) -> new GroupAudit(venue, network, diary).run(end, patienceNs)));
         SplittableRandom seeds = new SplittableRandom(seed);
         for (int i = 0; i < VISITORS; i++) {
             RandomGenerator random = seeds.split();
