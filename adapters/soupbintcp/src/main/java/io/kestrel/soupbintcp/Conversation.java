@@ -48,17 +48,7 @@ final class Conversation {
     private Optional<String> send() throws IOException, InterruptedException {
         try {
             while (listening || service.owesAnswers()) {
-                Optional<byte[]> payload = service.next(Duration.ZERO);
-                if (payload.isEmpty()) {
-                    link.flush();
-                    payload = service.next(PATIENCE);
-                }
-                for (String notice : service.takeNotices()) {
-                    link.send(Link.DEBUG, notice);
-                }
-                if (payload.isPresent()) {
-                    link.send(Link.SEQUENCED_DATA, payload.get());
-                }
+                service.sendNext(link, PATIENCE);
             }
             return Optional.ofNullable(complaint);
         } catch (KestrelException e) {

@@ -20,6 +20,8 @@ final class Link implements AutoCloseable {
     /** The length field has 16 bits, and counts the type. */
     static final int MAX_PAYLOAD_BYTES = 0xFFFF - 1;
 
+    static final int HEADER_BYTES = 3;
+
     static final int DEBUG = '+';
     static final int LOGIN_ACCEPTED = 'A';
     static final int LOGIN_REJECTED = 'J';
@@ -113,6 +115,12 @@ final class Link implements AutoCloseable {
         out.writeShort(1 + payload.length);
         out.writeByte(type);
         out.write(payload);
+        sentNs = System.nanoTime();
+    }
+
+    /** As {@link #send}, for whole packets. */
+    void sendPackets(byte[] packets, int length) throws IOException {
+        out.write(packets, 0, length);
         sentNs = System.nanoTime();
     }
 

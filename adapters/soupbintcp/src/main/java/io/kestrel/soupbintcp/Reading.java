@@ -5,7 +5,10 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.subscribe.ExpiredException;
+import io.kestrel.client.subscribe.LostException;
 import io.kestrel.log.From;
+import io.kestrel.transport.Grant;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,14 +17,21 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /** The stream as a session: packet n is the stream's n-th message, on every relay and after any fail-over.
- * A message that the user's key may not read is an empty packet, since a SoupBinTCP client finds its place by counting packets. */
-final class Reading implements Service {
+ * A message that the user's key may not read is an empty packet, since a SoupBinTCP client finds its place by counting packets.
+ *
+ * <p>It starts on a subscription of its own, under the user's key. Once that is near the end, a {@link LiveSession} takes over for good. */
+final class Reading implements Service, AutoCloseable {
     /** Empty packets are sent this soon, so that few of them ever stand before the user's next message. */
     private static final Duration LIMITED_PATIENCE = Duration.ofMillis(10);
 
     private static final byte[] EMPTY = {};
+    private static final int NEAR_BYTES = 256 << 10;
+    private static final int MESSAGES_PER_LOOK = 256;
+    private static final String FELL_BEHIND = "Fell behind: what follows is stale, but nothing is skipped.";
 
     private final Kestrel kestrel;
+    private final Broadcast broadcast;
+    private final Grant user;
     private final ReaderName name;
     private final String acceptedName;
     private final boolean isLimited;
@@ -33,11 +43,17 @@ final class Reading implements Service {
     private Delivery waiting;
 
     private boolean wasBehind;
+    /** Null unless it has joined the broadcast. */
+    private LiveSession live;
+
+    private boolean isOnBroadcast;
 
     /** @param requested 0 for the newest message, as SoupBinTCP specifies; empty for the next to come */
-    Reading(Kestrel kestrel, ReaderName name, OptionalLong requested, boolean isLimited) {
+    Reading(Kestrel kestrel, ReaderName name, OptionalLong requested, Grant user, Broadcast broadcast) {
         this.kestrel = kestrel;
-        this.isLimited = isLimited;
+        this.broadcast = broadcast;
+        this.user = user;
+        this.isLimited = !user.mayReadEverything();
         long wanted = requested.orElse(0) > 0 ? requested.getAsLong() : kestrel.messageCount() + 1;
         Optional<Subscription> fromNewest =
                 requested.equals(OptionalLong.of(0)) ? subscribeIfKept(kestrel, wanted - 1) : Optional.empty();
@@ -74,11 +90,69 @@ final class Reading implements Service {
         try {
             return subscription.next(patience).orElse(null);
         } catch (ExpiredException e) {
-            subscribe(kestrel, number).close();
-            throw new KestrelException(
-                    "This session's place has expired, but its next message has not; log in again at number " + number
-                            + ".",
-                    e);
+            throw expired(number, e);
+        }
+    }
+
+    private KestrelException expired(long next, ExpiredException cause) {
+        subscribe(kestrel, next).close();
+        return new KestrelException(
+                "This session's place has expired, but its next message has not; log in again at number " + next + ".",
+                cause);
+    }
+
+    @Override
+    public void sendNext(Link link, Duration patience) throws IOException, InterruptedException {
+        if (!isOnBroadcast && live != null && live.hasTakenOverAt(number)) {
+            isOnBroadcast = true;
+            subscription.close();
+        }
+        if (!isOnBroadcast) {
+            Service.super.sendNext(link, patience);
+            return;
+        }
+        LiveSession.Chunk chunk = takeChunk(Duration.ZERO);
+        if (chunk == null) {
+            link.flush();
+            chunk = takeChunk(patience);
+        }
+        if (wasBehind != (chunk == null ? live.isBehind() : chunk.isStale())) {
+            wasBehind = !wasBehind;
+            link.send(Link.DEBUG, wasBehind ? FELL_BEHIND : "Caught up.");
+        }
+        if (chunk != null) {
+            link.sendPackets(chunk.packets.byteArray(), chunk.bytes);
+        }
+    }
+
+    private LiveSession.Chunk takeChunk(Duration patience) throws InterruptedException {
+        try {
+            return live.take(patience);
+        } catch (ExpiredException e) {
+            throw expired(live.nextNumber(), e);
+        } catch (LostException e) {
+            // Its reader was ahead of a loss that the session's own subscription can name by number.
+            try (Subscription later = kestrel.subscribe(From.LIVE)) {
+                requireNoLoss(live.nextNumber(), later.firstNumberFrom(live.nextNumber()));
+            }
+            throw e;
+        }
+    }
+
+    /** The broadcast is for a session that is level. One that falls behind before the broadcast has taken over stays on its own. */
+    private void joinOrLeaveBroadcast() {
+        if (wasBehind) {
+            close();
+        } else if (live == null && broadcast.mayServe(user) && subscription.lagBytes() < NEAR_BYTES) {
+            live = broadcast.join(user, name.isTimed(), subscription.streamId(), number);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (live != null) {
+            live.close();
+            live = null;
         }
     }
 
@@ -99,13 +173,15 @@ final class Reading implements Service {
 
     @Override
     public Optional<byte[]> next(Duration patience) {
+        if (live != null && live.hasTakenOverAt(number)) {
+            return Optional.empty();
+        }
         if (waiting == null && !(isLimited && number <= subscription.lastNumber())) {
             waiting = take(isLimited && patience.compareTo(LIMITED_PATIENCE) > 0 ? LIMITED_PATIENCE : patience);
         }
         if (isLimited && number < (waiting == null ? subscription.lastNumber() + 1 : waiting.number())) {
-            requireNoLoss(subscription.firstNumberFrom(number));
-            number++;
-            return Optional.of(EMPTY);
+            requireNoLoss(number, subscription.firstNumberFrom(number));
+            return claim() ? Optional.of(EMPTY) : Optional.empty();
         }
         Optional<Delivery> message = Optional.ofNullable(waiting);
         waiting = null;
@@ -114,10 +190,20 @@ final class Reading implements Service {
             String fellBehind = subscription
                     .whyNoSource()
                     .map(why -> "Fell behind. " + why)
-                    .orElse("Fell behind: what follows is stale, but nothing is skipped.");
+                    .orElse(FELL_BEHIND);
             notices.add(wasBehind ? fellBehind : "Caught up.");
         }
-        return message.map(this::payload);
+        if (message.isEmpty() || wasBehind || number % MESSAGES_PER_LOOK == 0) {
+            joinOrLeaveBroadcast();
+        }
+        return message.map(this::payload).filter(_ -> claim());
+    }
+
+    /** Returns whether this is still to send the next packet itself, and then counts that. */
+    private boolean claim() {
+        boolean isOwn = live == null || live.claim(number);
+        number += isOwn ? 1 : 0;
+        return isOwn;
     }
 
     @Override
@@ -132,28 +218,30 @@ final class Reading implements Service {
         return false;
     }
 
-    /**
-     * A message that does not fit ends the session. Whatever packet stood in for it would take its number, and a client that
-     * ignores Debug packets would never know. See journal/nothing-dropped-without-a-word.md.
-     */
     private byte[] payload(Delivery message) {
-        requireNoLoss(message.number());
-        int timeBytes = name.isTimed() ? Long.BYTES : 0;
-        if (timeBytes + message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
-            throw new KestrelException("oversize " + number + ": this message has " + message.bytes().length
-                    + " bytes, too many for SoupBinTCP; read it with `kestrel sub --from " + message.position()
-                    + "`, and log in again at number " + (number + 1) + ".");
-        }
-        number++;
+        requireNoLoss(number, message.number());
+        requireFit(name.isTimed(), message.bytes().length, number, message.position());
         return name.isTimed()
-                ? ByteBuffer.allocate(timeBytes + message.bytes().length)
+                ? ByteBuffer.allocate(Long.BYTES + message.bytes().length)
                         .putLong(message.timeNs())
                         .put(message.bytes())
                         .array()
                 : message.bytes();
     }
 
-    private void requireNoLoss(long nextInStream) {
+    /**
+     * A message that does not fit ends the session. Whatever packet stood in for it would take its number, and a client that
+     * ignores Debug packets would never know. See journal/nothing-dropped-without-a-word.md.
+     */
+    static void requireFit(boolean isTimed, int bytes, long number, long position) {
+        if ((isTimed ? Long.BYTES : 0) + bytes > Link.MAX_PAYLOAD_BYTES) {
+            throw new KestrelException("oversize " + number + ": this message has " + bytes
+                    + " bytes, too many for SoupBinTCP; read it with `kestrel sub --from " + position
+                    + "`, and log in again at number " + (number + 1) + ".");
+        }
+    }
+
+    static void requireNoLoss(long number, long nextInStream) {
         if (nextInStream != number) {
             throw new KestrelException("The cluster has lost whatever followed message " + (number - 1)
                     + "; to read on, log in again at number " + nextInStream + ".");

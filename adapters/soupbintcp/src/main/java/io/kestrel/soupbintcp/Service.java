@@ -1,5 +1,6 @@
 package io.kestrel.soupbintcp;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,21 @@ sealed interface Service permits Reading, Publishing {
     /** What the client must be told before the payload that {@link #next} has just returned, or in its place. */
     default List<String> takeNotices() {
         return List.of();
+    }
+
+    /** Sends what is next, or nothing if nothing comes in time. */
+    default void sendNext(Link link, Duration patience) throws IOException, InterruptedException {
+        Optional<byte[]> payload = next(Duration.ZERO);
+        if (payload.isEmpty()) {
+            link.flush();
+            payload = next(patience);
+        }
+        for (String notice : takeNotices()) {
+            link.send(Link.DEBUG, notice);
+        }
+        if (payload.isPresent()) {
+            link.send(Link.SEQUENCED_DATA, payload.get());
+        }
     }
 
     /** Whether something that the client sent has yet to be answered. */

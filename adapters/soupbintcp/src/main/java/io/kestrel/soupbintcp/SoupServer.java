@@ -48,6 +48,7 @@ public final class SoupServer implements AutoCloseable {
 
     private final Supplier<Cluster> latestCluster;
     private final Users users;
+    private final Broadcast broadcast;
     private final LongPredicate isRevoked;
     private final Map<Link, Long> keyIds = new ConcurrentHashMap<>();
     private final ThreadFactory threads;
@@ -59,23 +60,26 @@ public final class SoupServer implements AutoCloseable {
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
 
     /** Each session starts from the latest members. The cluster lists one relay, which is this process. Sessions read from that if they can, and otherwise from its nodes. */
-    public SoupServer(Supplier<Cluster> latestCluster, long address, Users users, LongPredicate isRevoked) {
+    public SoupServer(Supplier<Cluster> latestCluster, long address, Key relayKey, Users users, Revocations revocations) {
         this(
                 latestCluster,
                 address,
+                relayKey,
                 users,
-                isRevoked,
+                revocations,
                 Thread.ofPlatform().name("soup-out").daemon().factory());
     }
 
     SoupServer(
             Supplier<Cluster> latestCluster,
             long address,
+            Key relayKey,
             Users users,
-            LongPredicate isRevoked,
+            Revocations revocations,
             ThreadFactory threads) {
+        this.broadcast = new Broadcast(latestCluster, relayKey, revocations);
         this.threads = threads;
-        this.isRevoked = isRevoked;
+        this.isRevoked = revocations.isRevoked();
         this.latestCluster = latestCluster;
         this.users = users;
         if (!Files.isDirectory(users.folder())) {
@@ -107,6 +111,7 @@ public final class SoupServer implements AutoCloseable {
             throw new UncheckedIOException(e);
         }
         links.forEach(Link::close);
+        broadcast.close();
     }
 
     private void acceptAll() {
@@ -229,14 +234,9 @@ public final class SoupServer implements AutoCloseable {
             try (Kestrel kestrel = Kestrel.connect(cluster, key, OPTIONS)) {
                 cluster.relays().forEach(kestrel::trustOwnRelay);
                 if (reader != null) {
-                    runSession(
-                            link,
-                            login,
-                            new Reading(
-                                    kestrel,
-                                    reader,
-                                    login.number(),
-                                    !key.grant().mayReadEverything()));
+                    try (Reading reading = new Reading(kestrel, reader, login.number(), key.grant(), broadcast)) {
+                        runSession(link, login, reading);
+                    }
                     return;
                 }
                 switch (new PublisherLogin(kestrel, publisher, number).run()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.transport.Address;
+import io.kestrel.transport.Key;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -11,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -37,8 +39,9 @@ class SoupServerTest {
         try (SoupServer _ = new SoupServer(
                         () -> ClusterFile.read(file),
                         Address.of(LOOPBACK, port),
+                        Key.found(1, new SplittableRandom(1)),
                         new Users(folder),
-                        _ -> false,
+                        new Revocations(_ -> false, () -> 0),
                         threads);
                 Socket first = new Socket(InetAddress.getLoopbackAddress(), port);
                 Socket second = new Socket(InetAddress.getLoopbackAddress(), port)) {

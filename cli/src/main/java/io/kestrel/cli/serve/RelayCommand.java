@@ -16,6 +16,7 @@ import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.os.Shortage;
 import io.kestrel.server.relay.Relay;
+import io.kestrel.soupbintcp.Revocations;
 import io.kestrel.soupbintcp.SoupServer;
 import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Key;
@@ -140,8 +141,9 @@ public final class RelayCommand implements Runnable {
         return new SoupServer(
                 () -> relay.cluster().withRelays(List.of(address)),
                 soupAddress.resolve(),
+                key(),
                 new Users(usersFolder == null ? options.file().resolveSibling(USERS) : usersFolder),
-                relay::isRevoked);
+                new Revocations(relay::isRevoked, relay::endPosition));
     }
 
     private Key key() {

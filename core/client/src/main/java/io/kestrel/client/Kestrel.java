@@ -210,11 +210,16 @@ public final class Kestrel implements AutoCloseable {
     }
 
     /** Starts a thread on which any number of subscribers share one reader. It ends with this client. */
-    public synchronized SubscriptionGroup group() {
+    public SubscriptionGroup group() {
+        return group(new Subscriber.Options(options.via(), List.of()));
+    }
+
+    /** As {@link #group()}, with a choice of sources. */
+    public synchronized SubscriptionGroup group(Subscriber.Options sources) {
         requireOpen();
         groups.removeIf(SubscriptionGroup::isClosed);
         groups.add(
-                new SubscriptionGroup(host, cluster, key, new Subscriber.Options(options.via(), List.of()), ownRelay));
+                new SubscriptionGroup(host, cluster, key, sources, ownRelay));
         return groups.getLast();
     }
 

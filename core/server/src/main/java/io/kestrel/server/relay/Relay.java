@@ -7,6 +7,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.History;
 import io.kestrel.log.Counters;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.census.ReaderCensus;
@@ -226,6 +227,13 @@ public final class Relay implements AutoCloseable {
     /** For any thread: whether that key's revocation has been relayed, or a change of the nodes' key has retired it. */
     public boolean isRevoked(long keyId) {
         return replicatedState.isRevokedForGood(keyId) || senders.stream().anyMatch(feed -> feed.isRetired(keyId));
+    }
+
+    /** For any thread: {@link #commit} as clients name it, or 0 while the relay starts again. */
+    public long endPosition() {
+        History history = terms.history();
+        long commit = terms.commit();
+        return history == null || commit == 0 || history.id() != terms.historyId() ? 0 : history.positionOf(commit);
     }
 
     /** How far it has the stream. */

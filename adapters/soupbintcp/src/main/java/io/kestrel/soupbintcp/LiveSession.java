@@ -1,0 +1,203 @@
+package io.kestrel.soupbintcp;
+
+import io.kestrel.client.GroupMember;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Message;
+import io.kestrel.log.Filter;
+import io.kestrel.transport.Grant;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.agrona.ExpandableArrayBuffer;
+
+/**
+ * A reading session's member of the {@link Broadcast}. It makes the session's packets, which the session's own thread writes to the socket.
+ * If too many wait, it steps aside and only then blocks, so a slow client holds nobody back.
+ *
+ * <p>The session's own subscription {@linkplain #claim claims} each number before it is sent. This takes over at the first number that it
+ * sees before that, so each is sent once.
+ */
+final class LiveSession implements GroupMember.Handler, AutoCloseable {
+    /** A chunk's age is judged as it is written, and a write may block, so this much can grow stale untold. */
+    private static final int CHUNK_BYTES = 16 << 10;
+    /** About 2 ms of the stream at its peak. */
+    private static final int MAX_WAITING_BYTES = 512 << 10;
+
+    /** A member that has been reading from a node may be a little ahead of the relay. */
+    private static final long RELAY_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final long NOT_BEGUN = Long.MAX_VALUE;
+
+    /** Whole packets. */
+    static final class Chunk {
+        final ExpandableArrayBuffer packets = new ExpandableArrayBuffer();
+        int bytes;
+        private long endPosition;
+        private boolean wasStale;
+        private long staleAtNs;
+
+        boolean isStale() {
+            return wasStale || System.nanoTime() - staleAtNs > 0;
+        }
+    }
+
+    private final Filter readable;
+    private final long keyId;
+    private final Revocations revocations;
+    private final boolean isTimed;
+    private final long behindAfterNs;
+    private final long streamId;
+    private final Queue<Chunk> waiting = new ArrayDeque<>();
+
+    private GroupMember member;
+    /** The last of {@link #waiting} if that has room, and otherwise null. */
+    private Chunk open;
+
+    private Chunk taken;
+    private Chunk spare;
+    private int waitingBytes;
+    private long first = NOT_BEGUN;
+    private long next;
+    private RuntimeException failure;
+    private boolean isClosed;
+
+    LiveSession(Grant user, Revocations revocations, boolean isTimed, long behindAfterNs, long streamId, long next) {
+        this.readable = user.readable();
+        this.keyId = user.keyId();
+        this.revocations = revocations;
+        this.isTimed = isTimed;
+        this.behindAfterNs = behindAfterNs;
+        this.streamId = streamId;
+        this.next = next;
+    }
+
+    synchronized void start(Function<GroupMember.Handler, GroupMember> joining) {
+        member = joining.apply(this);
+    }
+
+    /** Returns whether the caller is to send the message with that number. If not, this has it, and all that follow. */
+    synchronized boolean claim(long number) {
+        next = first == NOT_BEGUN ? number + 1 : next;
+        return number < first;
+    }
+
+    /** Whether it has taken over, given that all before that number has been sent. */
+    synchronized boolean hasTakenOverAt(long number) {
+        return number >= first;
+    }
+
+    synchronized boolean isBehind() {
+        return member.isBehind();
+    }
+
+    /** The number that follows its last packet. */
+    synchronized long nextNumber() {
+        return next;
+    }
+
+    /**
+     * The next packets, which stay as they are until the next call; null if none came in time.
+     *
+     * @throws KestrelException if the key has been revoked, or there will be no more
+     */
+    synchronized Chunk take(Duration patience) throws InterruptedException {
+        spare = taken == null ? spare : taken;
+        taken = null;
+        if (waiting.isEmpty() && failure == null) {
+            TimeUnit.NANOSECONDS.timedWait(this, patience.toNanos());
+        }
+        if (waiting.isEmpty() || !revocations.allows(keyId, waiting.peek().endPosition)) {
+            if (revocations.isRevoked().test(keyId)) {
+                throw new KestrelException("This key has been revoked; ask the operator for a new one.");
+            }
+            if (waiting.isEmpty() && failure != null) {
+                throw failure;
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, waiting.isEmpty() ? 0 : Math.min(patience.toNanos(), RELAY_WAIT_NS));
+            return null;
+        }
+        taken = waiting.remove();
+        open = taken == open ? null : open;
+        waitingBytes -= taken.bytes;
+        notifyAll();
+        return taken;
+    }
+
+    @Override
+    public synchronized void onMessage(Message message) {
+        if (first == NOT_BEGUN && !beginAt(message)) {
+            return;
+        }
+        Reading.requireNoLoss(next, message.number());
+        boolean isShown = readable.passes(message.client(), message.topic());
+        if (isShown) {
+            Reading.requireFit(isTimed, message.length(), next, message.position());
+        }
+        if (waitingBytes >= MAX_WAITING_BYTES) {
+            awaitRoom();
+        }
+        append(message, isShown);
+        next++;
+    }
+
+    @Override
+    public synchronized void onFailure(RuntimeException why) {
+        failure = why;
+        notifyAll();
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        if (member != null) {
+            member.close();
+        }
+        notifyAll();
+    }
+
+    private boolean beginAt(Message message) {
+        if (message.number() >= next && member.bookmark().orElseThrow().streamId() == streamId) {
+            first = message.number();
+            next = first;
+        }
+        return first != NOT_BEGUN;
+    }
+
+    private void awaitRoom() {
+        member.stepAside();
+        try {
+            while (member.isAside() && waitingBytes >= MAX_WAITING_BYTES && !isClosed) {
+                wait();
+            }
+        } catch (InterruptedException e) {
+            throw new KestrelException("The relay is stopping.", e);
+        }
+    }
+
+    private void append(Message message, boolean isShown) {
+        if (open == null || open.bytes >= CHUNK_BYTES || open.wasStale != member.isBehind()) {
+            open = spare == null ? new Chunk() : spare;
+            spare = null;
+            open.bytes = 0;
+            open.wasStale = member.isBehind();
+            open.staleAtNs = System.nanoTime() + behindAfterNs - member.lagNs();
+            waiting.add(open);
+            notifyAll();
+        }
+        int timeBytes = isShown && isTimed ? Long.BYTES : 0;
+        int length = isShown ? message.length() : 0;
+        int at = open.bytes;
+        open.packets.putShort(at, (short) (1 + timeBytes + length), ByteOrder.BIG_ENDIAN);
+        open.packets.putByte(at + Short.BYTES, (byte) Link.SEQUENCED_DATA);
+        if (timeBytes > 0) {
+            open.packets.putLong(at + Link.HEADER_BYTES, message.timeNs(), ByteOrder.BIG_ENDIAN);
+        }
+        open.packets.putBytes(at + Link.HEADER_BYTES + timeBytes, message.buffer(), message.offset(), length);
+        open.endPosition = message.nextPosition();
+        open.bytes += Link.HEADER_BYTES + timeBytes + length;
+        waitingBytes += open.bytes - at;
+    }
+}
