@@ -81,13 +81,13 @@ final class GroupReader implements Subscriber.Handler {
             From from,
             Turns turns,
             NanoClock tick,
-            long behindAfterNs,
+            long harmfulLagNs,
             Consumer<GroupMember> onLeft) {
         this.subscriber = subscriber;
         this.awaitsTime = from.kind() == From.Kind.TIME;
         this.turns = turns;
         this.tick = tick;
-        this.harmfulLagNs = behindAfterNs / 8;
+        this.harmfulLagNs = harmfulLagNs;
         this.onLeft = onLeft;
         this.blockBacklog = subscriber.backlog().downstream();
         subscriber.cursor().tellRunsTo(this::onRun);
@@ -217,7 +217,14 @@ final class GroupReader implements Subscriber.Handler {
     @Override
     public void onFellBehind(long position) {
         wasLive = false;
-        members().stream().filter(member -> member.slot >= 0).forEach(this::tellBehind);
+        for (GroupMember member : members()) {
+            if (member.slot >= 0) {
+                tellBehind(member);
+            } else if (member.isLive && isServed(member)) {
+                // Its own next message may be fresh, and need not wait for a reader that is late.
+                leave(member, null);
+            }
+        }
     }
 
     @Override

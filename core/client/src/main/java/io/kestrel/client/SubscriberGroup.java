@@ -72,6 +72,7 @@ public final class SubscriberGroup implements AutoCloseable {
     private final Subscriber.Options options;
     private final long trustedRelay;
     private final Consumer<GroupMember> elsewhere;
+    private final long harmfulLagNs;
     private final NanoClock tick;
     private final CloseGuard guard;
 
@@ -109,6 +110,7 @@ public final class SubscriberGroup implements AutoCloseable {
         this.options = options;
         this.trustedRelay = trustedRelay;
         this.elsewhere = elsewhere == null ? this::accept : elsewhere;
+        this.harmfulLagNs = harmfulLagNs(cluster);
         this.tick = host.ticks().get();
         this.guard = network.closeGuard(this::release);
     }
@@ -160,6 +162,11 @@ public final class SubscriberGroup implements AutoCloseable {
     @Override
     public void close() {
         guard.close();
+    }
+
+    /** How long one member may hold up the others. It leaves them time to move to another reader before they are late. */
+    static long harmfulLagNs(Cluster cluster) {
+        return cluster.settings().behindAfterNs() / 8;
     }
 
     boolean isEmpty() {
@@ -256,8 +263,7 @@ public final class SubscriberGroup implements AutoCloseable {
         subscriber.keepToStream(start.streamId);
         subscriber.trustRelay(trustedRelay);
 
-        long behindAfterNs = cluster.settings().behindAfterNs();
-        GroupReader reader = new GroupReader(subscriber, start.from, turns, tick, behindAfterNs, this::onLeft);
+        GroupReader reader = new GroupReader(subscriber, start.from, turns, tick, harmfulLagNs, this::onLeft);
         reader.isAside = start.owner != null;
         reader.sinceNs = host.clock().nanoTime();
         members.forEach(reader::add);
@@ -327,7 +333,8 @@ public final class SubscriberGroup implements AutoCloseable {
                     && other.isLive() == own.isLive()
                     && other.lacksSource() == own.lacksSource()
                     && other.streamId() == own.streamId()
-                    && other.historyStart() == own.historyStart()) {
+                    && other.historyStart() == own.historyStart()
+                    && (!own.isLive() || other.lagNs() - own.lagNs() <= harmfulLagNs)) {
                 return readers.get(i);
             }
         }

@@ -50,7 +50,7 @@ public final class SubscriptionGroup implements AutoCloseable {
         synchronized (this) {
             this.main = startShift();
         }
-        long lookNs = Math.max(MIN_LOOK_NS, cluster.settings().behindAfterNs() / 8 / LOOKS_PER_BLOCK);
+        long lookNs = Math.max(MIN_LOOK_NS, SubscriberGroup.harmfulLagNs(cluster) / LOOKS_PER_BLOCK);
         Thread.ofPlatform().name("kestrel-group-watch").daemon().start(() -> watch(lookNs));
     }
 
