@@ -8,12 +8,15 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Delivery;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Gateway;
+import io.kestrel.client.GroupMember;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Subscription;
+import io.kestrel.client.SubscriptionGroup;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
@@ -21,6 +24,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -244,6 +249,49 @@ class ClientIT {
         assertThat(gateway.publish(bytes("late"))).isInstanceOf(Outcome.Refused.class);
         assertThatThrownBy(() -> kestrel.gateway(60)).isInstanceOf(IllegalStateException.class);
         Run.until("the reader has ended", () -> !reader.isAlive());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SHM", "UDP"})
+    void groupsOtherMembersReadOnWhileAHandlerBlocksAndItsMessageStaysWhole(Via via) {
+        int client = 70 + via.ordinal();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        List<List<String>> read = IntStream.range(0, 4)
+                .mapToObj(_ -> Collections.synchronizedList(new ArrayList<String>()))
+                .toList();
+        List<String> sent = IntStream.range(0, 2000)
+                .mapToObj(i -> i + "x".repeat(200))
+                .toList();
+        try (Kestrel kestrel = cluster.connect(via)) {
+            SubscriptionGroup group = kestrel.group();
+            List<GroupMember> members = new ArrayList<>();
+            for (List<String> own : read) {
+                boolean blocks = members.size() == 1;
+                members.add(group.join(From.LIVE, Filter.client(client), message -> {
+                    if (blocks && message.seq() == 5) {
+                        release.join();
+                    }
+                    own.add(new String(message.bytes(), StandardCharsets.UTF_8));
+                }));
+            }
+            Run.until("all have their places", () -> members.stream().allMatch(GroupMember::isLocated));
+
+            Gateway gateway = kestrel.gateway(client);
+            sent.stream().map(text -> gateway.publishAsync(bytes(text))).toList().forEach(CompletableFuture::join);
+            Run.until(
+                    "the others have all",
+                    () -> read.stream().filter(own -> own.size() == sent.size()).count() == 3);
+            Run.until("one is blocked", () -> read.get(1).size() == 4);
+            release.complete(null);
+            Run.until("it has all too", () -> read.get(1).size() == sent.size());
+            Run.until("it is back", () -> group.threads() == 1);
+            gateway.publish(bytes("last"));
+            Run.until("all have the last", () -> read.stream().allMatch(own -> own.contains("last")));
+
+            assertThat(read).allMatch(own -> own.size() == sent.size() + 1 && own.subList(0, sent.size()).equals(sent));
+        } finally {
+            release.complete(null);
+        }
     }
 
     private static Delivery nextOf(Subscription subscription, int client) {

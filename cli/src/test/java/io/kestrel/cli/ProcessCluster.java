@@ -271,7 +271,12 @@ final class ProcessCluster implements AutoCloseable {
 
     /** Zero if the node does not run. */
     double metric(int id, String name) {
-        return get("http://" + Address.toString(cluster.nodes().get(id)) + "/metrics")
+        return metricAt(Address.toString(cluster.nodes().get(id)), name);
+    }
+
+    /** Of the node or relay at that address. */
+    static double metricAt(String address, String name) {
+        return get("http://" + address + "/metrics")
                 .lines()
                 .filter(line -> line.startsWith(name + " "))
                 .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))

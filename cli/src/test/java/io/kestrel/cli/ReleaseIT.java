@@ -150,6 +150,7 @@ class ReleaseIT {
 
     private void runJavaExamples(Path clusterFile) {
         try (Run subscribe = javaExample("Subscribe", clusterFile);
+                Run desks = javaExample("Desks", clusterFile);
                 Run publish = javaExample("Publish", clusterFile);
                 Run retry = javaExample("Retry", clusterFile);
                 Run polling = javaExample("Polling", clusterFile)) {
@@ -159,6 +160,9 @@ class ReleaseIT {
             Run.until(
                     "Subscribe has printed them all",
                     () -> subscribe.stdout().lines().count() == 100_012);
+            Run.until(
+                    "Desks has printed one desk's orders",
+                    () -> desks.stdout().lines().filter(line -> line.startsWith("desk 14: ")).count() == 100_000);
         }
     }
 

@@ -151,6 +151,35 @@ class SoupBinTcpIT {
     }
 
     @Test
+    void liveSessionsShareOneReaderAndEachKeepsItsOwnLimitAndRevocation() throws IOException {
+        addUser("desk", "--role=subscribe", "--topic=72");
+        addUser("fired", "--role=subscribe");
+        try (SoupClient whole = logInAtNext("feed");
+                SoupClient desk = logIn("desk", "", whole.first);
+                SoupClient fired = logIn("fired", "", whole.first);
+                Kestrel kestrel = cluster.connect(Via.UDP)) {
+            Gateway gateway = kestrel.gateway(72);
+            List<String> sent = new ArrayList<>();
+            Run.until("no session has a subscription of its own", () -> {
+                sent.add("order " + sent.size());
+                gateway.withTopic(72 + sent.size() % 2).publish(sent.getLast().getBytes(StandardCharsets.US_ASCII));
+                List.of(whole, desk, fired).forEach(reader -> reader.await(sent.size()));
+                return ProcessCluster.metricAt("127.0.0.1:" + port, "kestrel_subscribers") == 0 && sent.size() >= 10;
+            });
+
+            cluster.run("key", "revoke", users.resolve("fired.key")).succeeds();
+            gateway.publish("later".getBytes(StandardCharsets.US_ASCII));
+
+            assertThat(fired.awaitEnd().texts()).isEqualTo(sent);
+            assertThat(whole.await(sent.size() + 1).texts()).startsWith(sent.toArray(String[]::new)).endsWith("later");
+            assertThat(desk.await(sent.size() + 1).texts())
+                    .isEqualTo(IntStream.rangeClosed(0, sent.size())
+                            .mapToObj(i -> i < sent.size() && i % 2 == 1 ? sent.get(i) : "")
+                            .toList());
+        }
+    }
+
+    @Test
     void thePythonReaderSaysNothingOfMessagesThatItsKeyMayNotRead() throws IOException {
         addUser("copy", "--role=subscribe", "--topic=17");
         try (SoupClient next = logInAtNext("copy");
