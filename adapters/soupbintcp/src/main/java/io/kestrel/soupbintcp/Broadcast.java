@@ -35,7 +35,8 @@ final class Broadcast implements AutoCloseable {
 
     /** A key from another root than the relay's may be retired by a change of the nodes' key, and the relay learns that only while the key reads. */
     boolean mayServe(Grant user) {
-        return Roots.haveSameLabel(user.keyId(), relayKey.grant().keyId());
+        long ownId = relayKey.root() == null ? relayKey.grant().keyId() : Roots.label(relayKey.root());
+        return Roots.haveSameLabel(user.keyId(), ownId);
     }
 
     /** For a user that has been let in with its own key. */

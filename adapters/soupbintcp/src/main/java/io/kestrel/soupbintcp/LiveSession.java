@@ -8,10 +8,11 @@ import io.kestrel.transport.Grant;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A reading session's member of the {@link Broadcast}. It makes the session's packets, which the session's own thread writes to the socket.
@@ -33,7 +34,7 @@ final class LiveSession implements GroupMember.Handler, AutoCloseable {
 
     /** Whole packets. */
     static final class Chunk {
-        final ExpandableArrayBuffer packets = new ExpandableArrayBuffer();
+        final UnsafeBuffer packets = new UnsafeBuffer(new byte[0]);
         int bytes;
         private long endPosition;
         private boolean wasStale;
@@ -190,6 +191,10 @@ final class LiveSession implements GroupMember.Handler, AutoCloseable {
         int timeBytes = isShown && isTimed ? Long.BYTES : 0;
         int length = isShown ? message.length() : 0;
         int at = open.bytes;
+        int end = at + Link.HEADER_BYTES + timeBytes + length;
+        if (end > open.packets.capacity()) {
+            open.packets.wrap(Arrays.copyOf(open.packets.byteArray(), Math.max(end, Math.min(2 * end, CHUNK_BYTES + CHUNK_BYTES / 4))));
+        }
         open.packets.putShort(at, (short) (1 + timeBytes + length), ByteOrder.BIG_ENDIAN);
         open.packets.putByte(at + Short.BYTES, (byte) Link.SEQUENCED_DATA);
         if (timeBytes > 0) {
@@ -197,7 +202,7 @@ final class LiveSession implements GroupMember.Handler, AutoCloseable {
         }
         open.packets.putBytes(at + Link.HEADER_BYTES + timeBytes, message.buffer(), message.offset(), length);
         open.endPosition = message.nextPosition();
-        open.bytes += Link.HEADER_BYTES + timeBytes + length;
-        waitingBytes += open.bytes - at;
+        open.bytes = end;
+        waitingBytes += end - at;
     }
 }

@@ -57,7 +57,7 @@ abstract class Reader extends Actor {
                 random.chance(0.7) ? Via.AUTO : Via.UDP, random.chance(0.2) ? List.of(oneFeed) : List.of());
         Machine host = venue.anyHost(random);
         From from = random.oneOf(places);
-        options = options.with(anyFilter(venue.world.stream("filter of a reader")));
+        options = options.with(anyFilter(venue));
         return venue.world.stream("whether a reader is a group").chance(0.3)
                 ? new ReaderGroup(venue, host, from, options).run(options)
                 : start(venue, host, from, options);
@@ -76,7 +76,8 @@ abstract class Reader extends Actor {
         return places;
     }
 
-    static Filter anyFilter(RandomStream random) {
+    static Filter anyFilter(Venue venue) {
+        RandomStream random = venue.world.stream("filter of a reader");
         Filter byTopic = Filter.topic(random.nextInt(Entry.TOPICS));
         Filter filter = random.chance(0.6)
                 ? Filter.ALL

@@ -67,7 +67,7 @@ final class ReaderGroup extends Reader {
         while (arrivalsLeft > 0 && world.nowNs() >= arrivalDueNs) {
             arrivalsLeft--;
             arrivalDueNs = world.nowNs() + (dice.chance(0.5) ? 0 : dice.spread(MS, 300 * MS));
-            Filter filter = anyFilter(dice);
+            Filter filter = anyFilter(venue);
             join(dice.oneOf(places(venue, dice)), null, readable.passesAllMessages() ? filter : readable);
         }
         int work = group.poll();
