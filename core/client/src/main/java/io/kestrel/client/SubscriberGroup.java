@@ -231,7 +231,7 @@ public final class SubscriberGroup implements AutoCloseable {
         }
     }
 
-    /** Live members wait for no other search. New members share one only if it begins after they have joined. */
+    /** Live members have places of their own. New members share one only if it begins after they have joined. */
     private int startReaders() {
         takeArrivals();
         if (unstarted.isEmpty()) {
@@ -243,8 +243,16 @@ public final class SubscriberGroup implements AutoCloseable {
                 .count();
         for (var each = unstarted.entrySet().iterator(); each.hasNext(); ) {
             Map.Entry<Start, List<GroupMember>> next = each.next();
-            if (next.getKey().isLive || next.getKey().from.equals(From.LIVE) || searches++ < MAX_SEARCHES) {
-                startReader(next.getKey(), next.getValue());
+            boolean isLive = next.getKey().isLive || next.getKey().from.equals(From.LIVE);
+            if (searches < (isLive ? 2 * MAX_SEARCHES : MAX_SEARCHES)) {
+                searches++;
+                try {
+                    startReader(next.getKey(), next.getValue());
+                } catch (RuntimeException | OutOfMemoryError e) {
+                    KestrelException why = new KestrelException("The group cannot start a reader: " + e + ".", e);
+                    next.getValue().forEach(member -> member.failure = why);
+                    failed.addAll(next.getValue());
+                }
                 each.remove();
             }
         }
