@@ -1,8 +1,10 @@
 package io.kestrel.soupbintcp;
 
+import io.kestrel.client.Block;
 import io.kestrel.client.GroupMember;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
 import io.kestrel.log.Filter;
 import io.kestrel.transport.Grant;
 import java.nio.ByteOrder;
@@ -21,7 +23,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>The session's own subscription {@linkplain #claim claims} each number before it is sent. This takes over at the first number that it
  * sees before that, so each is sent once.
  */
-final class LiveSession implements GroupMember.Handler, AutoCloseable {
+final class LiveSession implements GroupMember.BlockHandler, AutoCloseable {
     /** A chunk's age is judged as it is written, and a write may block, so this much can grow stale untold. */
     private static final int CHUNK_BYTES = 16 << 10;
     /** About 2 ms of the stream at its peak. */
@@ -51,6 +53,7 @@ final class LiveSession implements GroupMember.Handler, AutoCloseable {
     private final boolean isTimed;
     private final long behindAfterNs;
     private final long streamId;
+    private final Subscriber.Handler encoder = this::encode;
     private final Queue<Chunk> waiting = new ArrayDeque<>();
 
     private GroupMember member;
@@ -60,6 +63,9 @@ final class LiveSession implements GroupMember.Handler, AutoCloseable {
     private Chunk taken;
     private Chunk spare;
     private int waitingBytes;
+    /** When the present block will be stale. */
+    private long staleAtNs;
+
     private long first = NOT_BEGUN;
     private long next;
     private RuntimeException failure;
@@ -127,8 +133,20 @@ final class LiveSession implements GroupMember.Handler, AutoCloseable {
         return taken;
     }
 
+    /** The session's thread is woken once for a block. Blocks grow with the load, so wake-ups never hold the group back. */
     @Override
-    public synchronized void onMessage(Message message) {
+    public synchronized void onBlock(Block block) {
+        if (block.messages() > 0) {
+            staleAtNs = System.nanoTime() + behindAfterNs - member.lagNs();
+            if (waitingBytes >= MAX_WAITING_BYTES) {
+                awaitRoom();
+            }
+            block.forEach(encoder);
+            notifyAll();
+        }
+    }
+
+    private void encode(Message message) {
         if (first == NOT_BEGUN && !beginAt(message)) {
             return;
         }
@@ -136,9 +154,6 @@ final class LiveSession implements GroupMember.Handler, AutoCloseable {
         boolean isShown = readable.passes(message.client(), message.topic());
         if (isShown) {
             Reading.requireFit(isTimed, message.length(), next, message.position());
-        }
-        if (waitingBytes >= MAX_WAITING_BYTES) {
-            awaitRoom();
         }
         append(message, isShown);
         next++;
@@ -184,9 +199,8 @@ final class LiveSession implements GroupMember.Handler, AutoCloseable {
             spare = null;
             open.bytes = 0;
             open.wasStale = member.isBehind();
-            open.staleAtNs = System.nanoTime() + behindAfterNs - member.lagNs();
+            open.staleAtNs = staleAtNs;
             waiting.add(open);
-            notifyAll();
         }
         int timeBytes = isShown && isTimed ? Long.BYTES : 0;
         int length = isShown ? message.length() : 0;

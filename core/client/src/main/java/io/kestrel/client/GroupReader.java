@@ -115,6 +115,11 @@ final class GroupReader implements Subscriber.Handler {
         return !subscriber.isLocated() || (subscriber.isLive() && !isAside);
     }
 
+    /** A reader whose handler has just returned from a long call still counts as live, so that alone is not enough. */
+    boolean isLevel() {
+        return subscriber.isLive() && subscriber.hasCurrentSource() && subscriber.lagNs() <= harmfulLagNs;
+    }
+
     List<GroupMember> members() {
         return Stream.concat(Arrays.stream(bySlot).filter(Objects::nonNull), waiting.stream())
                 .toList();

@@ -356,7 +356,7 @@ public final class SubscriberGroup implements AutoCloseable {
         }
         tidyDueNs = nowNs + TIDYING_NS;
         for (GroupReader reader : readers) {
-            boolean hasRecovered = reader.isAside && reader.subscriber.isLive() && nowNs - reader.sinceNs > ASIDE_NS;
+            boolean hasRecovered = reader.isAside && nowNs - reader.sinceNs > ASIDE_NS && reader.isLevel();
             for (GroupMember member : reader.members()) {
                 if (member.isClosed || hasRecovered) {
                     member.isAside = false;

@@ -226,6 +226,28 @@ class GroupTest {
     }
 
     @Test
+    void memberThatWasAsideKeepsItsReaderUntilItIsLevel() {
+        open(Via.AUTO);
+        Member blocker = join(From.LIVE, Filter.ALL);
+        awaitLocated();
+        blocker.onNumber = number -> {
+            if (number == 1) {
+                blocker.member.stepAside();
+            } else if (number == 2) {
+                Arrays.stream(rig.programs).forEach(Program::pause);
+                rig.world.runFor(10 * SECOND);
+            }
+        };
+
+        publish(100);
+        rig.world.runFor(10 * MS);
+        readAll(100);
+
+        assertThat(blocker.numbers).isEqualTo(numbers(1, 100));
+        assertThat(blocker.member.isAside()).isTrue();
+    }
+
+    @Test
     void memberWithAFalsePlaceFailsAloneAndIsNeverSilent() {
         publish(20);
         open(Via.UDP);
