@@ -53,7 +53,6 @@ final class Cursor {
     /** The batch's current frame is an event, or a message that has been counted, and waits while the handler is told it is late. */
     private boolean heldBack;
 
-    private boolean startsLive;
     private boolean live;
     private boolean behind;
     private long liveAt = Long.MAX_VALUE;
@@ -69,7 +68,6 @@ final class Cursor {
         this.backlog = backlog;
 
         this.earliestNs = from.kind() == From.Kind.TIME ? from.value() : Long.MIN_VALUE;
-        this.startsLive = from.kind() == From.Kind.LIVE;
         passOnly(filter);
     }
 
@@ -82,13 +80,8 @@ final class Cursor {
         runListener = listener;
     }
 
-    /** Before {@link #startAt}: the handler was live on another reader, and so is owed a notice before any stale message. */
-    void startLive() {
-        startsLive = true;
-    }
-
-    void startAt(long start) {
-        live = startsLive;
+    void startAt(long start, boolean isLive) {
+        live = isLive;
         position = unchecked == null ? start : start + unchecked.position() - unchecked.batchPosition();
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
+import io.kestrel.log.History;
 import java.lang.invoke.VarHandle;
 import java.util.Optional;
 
@@ -49,6 +50,9 @@ public final class GroupMember implements AutoCloseable {
     long position = UNPLACED;
 
     long streamId;
+    /** The history in which it last had a slot, and so in which its position is valid. */
+    History history;
+
     boolean isLive;
     volatile boolean isBehind;
     volatile boolean lacksSource;

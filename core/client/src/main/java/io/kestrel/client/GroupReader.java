@@ -146,6 +146,7 @@ final class GroupReader implements Subscriber.Handler {
         } else {
             table.remove(member.slot);
         }
+        member.history = subscriber.history();
         bySlot[member.slot] = null;
         member.slot = -1;
         admitted--;

@@ -135,7 +135,7 @@ public final class Subscriber implements AutoCloseable {
         this.local = sources.local;
         Supplier<StatusClient> statusClients = () -> new StatusClient(host, network, sources.directory.cluster(), key);
         this.start =
-                new SubscriberStart(from, options.via(), sources, statusClients, clock, this::enter, this::startAt);
+                new SubscriberStart(from, options.via(), sources, statusClients, clock, this::enter, place -> startAt(place, from.kind() == From.Kind.LIVE));
         this.sourceWatch = new SourceWatch(
                 sources, cursor, statusClients, cluster.settings().behindAfterNs());
         cursor.tellMembersTo(sources.directory);
@@ -146,6 +146,16 @@ public final class Subscriber implements AutoCloseable {
     public Subscriber(Host host, Network network, Cluster cluster, Key key, Bookmark bookmark, Options asked) {
         this(host, network, cluster, key, bookmark.from(), asked);
         expect(bookmark);
+    }
+
+    /**
+     * Before the first poll: takes over from another subscriber of this process, with no search. Every stride starts with a batch.
+     *
+     * @param wasLive if so, it owes its handler a notice before any stale message
+     */
+    void goOnFrom(History history, long stride, long position, boolean wasLive) {
+        enter(history);
+        startAt(new Place(Place.Result.FOUND, stride, history.offsetOf(position)), wasLive);
     }
 
     static Ring newRing(Host host, Cluster cluster) {
@@ -500,11 +510,11 @@ public final class Subscriber implements AutoCloseable {
         start.enter(cursor.history());
     }
 
-    private void startAt(Place place) {
+    private void startAt(Place place, boolean isLive) {
         startPlace = place;
         start.close();
         located = true;
-        cursor.startAt(place.position());
+        cursor.startAt(place.position(), isLive);
         chain.startAt(place.batch());
         local.setReadPosition(place.batch(), clock.nanoTime());
     }

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
+import io.kestrel.log.History;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Host;
@@ -9,6 +10,8 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,15 +56,13 @@ public final class SubscriberGroup implements AutoCloseable {
     /** A member that has been set aside returns once it is live, but no sooner than this. */
     private static final long ASIDE_NS = TimeUnit.SECONDS.toNanos(5);
 
-    /** @param owner a member that must be alone, or null */
-    private record Start(From from, Bookmark bookmark, long streamId, boolean isLive, GroupMember owner) {
-        static Start of(GroupMember member) {
-            GroupMember owner = member.isAside ? member : null;
-            return member.position == GroupMember.UNPLACED
-                    ? new Start(member.from, member.resumedFrom, member.streamId, false, owner)
-                    : new Start(From.position(member.position), null, member.streamId, member.isLive, owner);
-        }
-    }
+    /** What members have in common that start on one reader. Each that is set aside has its own. */
+    private sealed interface Start {}
+
+    private record Search(From from, Bookmark bookmark, GroupMember aside) implements Start {}
+
+    /** For members that have been on another reader, and so need no search. */
+    private record Move(long streamId, History history, long stride, boolean isLive, GroupMember aside) implements Start {}
 
     final Turns turns = new Turns();
 
@@ -227,11 +228,20 @@ public final class SubscriberGroup implements AutoCloseable {
     private void takeArrivals() {
         for (GroupMember member; (member = arrivals.poll()) != null; ) {
             member.turn = Turns.NONE;
-            unstarted.computeIfAbsent(Start.of(member), _ -> new ArrayList<>()).add(member);
+            unstarted.computeIfAbsent(startOf(member), _ -> new ArrayList<>()).add(member);
         }
     }
 
-    /** Live members have places of their own. New members share one only if it begins after they have joined. */
+    private Start startOf(GroupMember member) {
+        GroupMember aside = member.isAside ? member : null;
+        if (member.position == GroupMember.UNPLACED) {
+            return new Search(member.from, member.resumedFrom, aside);
+        }
+        long stride = cluster.settings().geometry().strideStart(member.history.offsetOf(member.position));
+        return new Move(member.streamId, member.history, stride, member.isLive, aside);
+    }
+
+    /** New members share a search only if it begins after they have joined. Those that start live have places of their own. */
     private int startReaders() {
         takeArrivals();
         if (unstarted.isEmpty()) {
@@ -243,36 +253,39 @@ public final class SubscriberGroup implements AutoCloseable {
                 .count();
         for (var each = unstarted.entrySet().iterator(); each.hasNext(); ) {
             Map.Entry<Start, List<GroupMember>> next = each.next();
-            boolean isLive = next.getKey().isLive || next.getKey().from.equals(From.LIVE);
-            if (searches < (isLive ? 2 * MAX_SEARCHES : MAX_SEARCHES)) {
-                searches++;
-                try {
-                    startReader(next.getKey(), next.getValue());
-                } catch (RuntimeException | OutOfMemoryError e) {
-                    KestrelException why = new KestrelException("The group cannot start a reader: " + e + ".", e);
-                    next.getValue().forEach(member -> member.failure = why);
-                    failed.addAll(next.getValue());
+            if (next.getKey() instanceof Search search) {
+                if (searches >= (search.from.equals(From.LIVE) ? 2 * MAX_SEARCHES : MAX_SEARCHES)) {
+                    continue;
                 }
-                each.remove();
+                searches++;
             }
+            try {
+                startReader(next.getKey(), next.getValue());
+            } catch (RuntimeException | OutOfMemoryError e) {
+                KestrelException why = new KestrelException("The group cannot start a reader: " + e + ".", e);
+                next.getValue().forEach(member -> member.failure = why);
+                failed.addAll(next.getValue());
+            }
+            each.remove();
         }
         return readers.size() - before;
     }
 
     private void startReader(Start start, List<GroupMember> members) {
+        GroupMember first = Collections.min(members, Comparator.comparingLong(member -> member.position));
+        From from = start instanceof Search ? first.from : From.position(first.position);
         Ring ring = spareRings.isEmpty() ? Subscriber.newRing(host, cluster) : spareRings.remove();
-        Subscriber subscriber = new Subscriber(host, network, cluster, key, start.from, options.with(Filter.ALL), ring);
-        if (start.bookmark != null) {
-            subscriber.expect(start.bookmark);
-        }
-        if (start.isLive) {
-            subscriber.cursor().startLive();
-        }
-        subscriber.keepToStream(start.streamId);
+        Subscriber subscriber = new Subscriber(host, network, cluster, key, from, options.with(Filter.ALL), ring);
         subscriber.trustRelay(trustedRelay);
+        if (start instanceof Move move) {
+            subscriber.keepToStream(move.streamId);
+            subscriber.goOnFrom(move.history, move.stride, first.position, move.isLive);
+        } else if (first.resumedFrom != null) {
+            subscriber.expect(first.resumedFrom);
+        }
 
-        GroupReader reader = new GroupReader(subscriber, start.from, turns, tick, harmfulLagNs, this::onLeft);
-        reader.isAside = start.owner != null;
+        GroupReader reader = new GroupReader(subscriber, from, turns, tick, harmfulLagNs, this::onLeft);
+        reader.isAside = first.isAside;
         reader.sinceNs = host.clock().nanoTime();
         members.forEach(reader::add);
         askForUnion(reader);
