@@ -24,7 +24,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -259,9 +258,8 @@ class ClientIT {
         List<List<String>> read = IntStream.range(0, 4)
                 .mapToObj(_ -> Collections.synchronizedList(new ArrayList<String>()))
                 .toList();
-        List<String> sent = IntStream.range(0, 2000)
-                .mapToObj(i -> i + "x".repeat(200))
-                .toList();
+        List<String> sent =
+                IntStream.range(0, 2000).mapToObj(i -> i + "x".repeat(200)).toList();
         try (Kestrel kestrel = cluster.connect(via)) {
             SubscriptionGroup group = kestrel.group();
             List<GroupMember> members = new ArrayList<>();
@@ -277,7 +275,10 @@ class ClientIT {
             Run.until("all have their places", () -> members.stream().allMatch(GroupMember::isLocated));
 
             Gateway gateway = kestrel.gateway(client);
-            sent.stream().map(text -> gateway.publishAsync(bytes(text))).toList().forEach(CompletableFuture::join);
+            sent.stream()
+                    .map(text -> gateway.publishAsync(bytes(text)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
             Run.until(
                     "the others have all",
                     () -> read.stream().filter(own -> own.size() == sent.size()).count() == 3);
@@ -288,7 +289,9 @@ class ClientIT {
             gateway.publish(bytes("last"));
             Run.until("all have the last", () -> read.stream().allMatch(own -> own.contains("last")));
 
-            assertThat(read).allMatch(own -> own.size() == sent.size() + 1 && own.subList(0, sent.size()).equals(sent));
+            assertThat(read)
+                    .allMatch(own -> own.size() == sent.size() + 1
+                            && own.subList(0, sent.size()).equals(sent));
         } finally {
             release.complete(null);
         }

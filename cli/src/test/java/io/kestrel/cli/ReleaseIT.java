@@ -162,7 +162,11 @@ class ReleaseIT {
                     () -> subscribe.stdout().lines().count() == 100_012);
             Run.until(
                     "Desks has printed one desk's orders",
-                    () -> desks.stdout().lines().filter(line -> line.startsWith("desk 14: ")).count() == 100_000);
+                    () -> desks.stdout()
+                                    .lines()
+                                    .filter(line -> line.startsWith("desk 14: "))
+                                    .count()
+                            == 100_000);
         }
     }
 

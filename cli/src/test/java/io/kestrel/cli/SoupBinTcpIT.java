@@ -171,7 +171,9 @@ class SoupBinTcpIT {
             gateway.publish("later".getBytes(StandardCharsets.US_ASCII));
 
             assertThat(fired.awaitEnd().texts()).isEqualTo(sent);
-            assertThat(whole.await(sent.size() + 1).texts()).startsWith(sent.toArray(String[]::new)).endsWith("later");
+            assertThat(whole.await(sent.size() + 1).texts())
+                    .startsWith(sent.toArray(String[]::new))
+                    .endsWith("later");
             assertThat(desk.await(sent.size() + 1).texts())
                     .isEqualTo(IntStream.rangeClosed(0, sent.size())
                             .mapToObj(i -> i < sent.size() && i % 2 == 1 ? sent.get(i) : "")

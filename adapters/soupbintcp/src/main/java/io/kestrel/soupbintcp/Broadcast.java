@@ -47,13 +47,8 @@ final class Broadcast implements AutoCloseable {
             cluster.relays().forEach(kestrel::trustOwnRelay);
             group = kestrel.group(new Subscriber.Options(Via.AUTO, cluster.relays(), true));
         }
-        LiveSession session = new LiveSession(
-                user,
-                revocations,
-                isTimed,
-                cluster.settings().behindAfterNs(),
-                streamId,
-                nextNumber);
+        LiveSession session =
+                new LiveSession(user, revocations, isTimed, cluster.settings().behindAfterNs(), streamId, nextNumber);
         if (!isClosed) {
             session.start(handler -> group.join(From.LIVE, Filter.ALL, handler));
         }

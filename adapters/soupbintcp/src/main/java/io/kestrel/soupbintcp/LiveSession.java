@@ -207,7 +207,8 @@ final class LiveSession implements GroupMember.BlockHandler, AutoCloseable {
         int at = open.bytes;
         int end = at + Link.HEADER_BYTES + timeBytes + length;
         if (end > open.packets.capacity()) {
-            open.packets.wrap(Arrays.copyOf(open.packets.byteArray(), Math.max(end, Math.min(2 * end, CHUNK_BYTES + CHUNK_BYTES / 4))));
+            open.packets.wrap(Arrays.copyOf(
+                    open.packets.byteArray(), Math.max(end, Math.min(2 * end, CHUNK_BYTES + CHUNK_BYTES / 4))));
         }
         open.packets.putShort(at, (short) (1 + timeBytes + length), ByteOrder.BIG_ENDIAN);
         open.packets.putByte(at + Short.BYTES, (byte) Link.SEQUENCED_DATA);

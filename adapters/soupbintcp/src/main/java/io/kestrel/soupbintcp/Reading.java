@@ -187,10 +187,8 @@ final class Reading implements Service, AutoCloseable {
         waiting = null;
         if (subscription.isBehind() != wasBehind) {
             wasBehind = !wasBehind;
-            String fellBehind = subscription
-                    .whyNoSource()
-                    .map(why -> "Fell behind. " + why)
-                    .orElse(FELL_BEHIND);
+            String fellBehind =
+                    subscription.whyNoSource().map(why -> "Fell behind. " + why).orElse(FELL_BEHIND);
             notices.add(wasBehind ? fellBehind : "Caught up.");
         }
         if (message.isEmpty() || wasBehind || number % MESSAGES_PER_LOOK == 0) {

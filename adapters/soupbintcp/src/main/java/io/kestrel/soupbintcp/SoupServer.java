@@ -60,7 +60,8 @@ public final class SoupServer implements AutoCloseable {
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
 
     /** Each session starts from the latest members. The cluster lists one relay, which is this process. Sessions read from that if they can, and otherwise from its nodes. */
-    public SoupServer(Supplier<Cluster> latestCluster, long address, Key relayKey, Users users, Revocations revocations) {
+    public SoupServer(
+            Supplier<Cluster> latestCluster, long address, Key relayKey, Users users, Revocations revocations) {
         this(
                 latestCluster,
                 address,

@@ -218,8 +218,7 @@ public final class Kestrel implements AutoCloseable {
     public synchronized SubscriptionGroup group(Subscriber.Options sources) {
         requireOpen();
         groups.removeIf(SubscriptionGroup::isClosed);
-        groups.add(
-                new SubscriptionGroup(host, cluster, key, sources, ownRelay));
+        groups.add(new SubscriptionGroup(host, cluster, key, sources, ownRelay));
         return groups.getLast();
     }
 

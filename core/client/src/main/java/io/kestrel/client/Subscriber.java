@@ -134,8 +134,14 @@ public final class Subscriber implements AutoCloseable {
         this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog, ring);
         this.local = sources.local;
         Supplier<StatusClient> statusClients = () -> new StatusClient(host, network, sources.directory.cluster(), key);
-        this.start =
-                new SubscriberStart(from, options.via(), sources, statusClients, clock, this::enter, place -> startAt(place, from.kind() == From.Kind.LIVE));
+        this.start = new SubscriberStart(
+                from,
+                options.via(),
+                sources,
+                statusClients,
+                clock,
+                this::enter,
+                place -> startAt(place, from.kind() == From.Kind.LIVE));
         this.sourceWatch = new SourceWatch(
                 sources, cursor, statusClients, cluster.settings().behindAfterNs());
         cursor.tellMembersTo(sources.directory);

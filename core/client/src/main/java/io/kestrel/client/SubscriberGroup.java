@@ -62,7 +62,8 @@ public final class SubscriberGroup implements AutoCloseable {
     private record Search(From from, Bookmark bookmark, GroupMember aside) implements Start {}
 
     /** For members that have been on another reader, and so need no search. */
-    private record Move(long streamId, History history, long stride, boolean isLive, GroupMember aside) implements Start {}
+    private record Move(long streamId, History history, long stride, boolean isLive, GroupMember aside)
+            implements Start {}
 
     final Turns turns = new Turns();
 

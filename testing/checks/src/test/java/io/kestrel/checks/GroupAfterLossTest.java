@@ -75,7 +75,8 @@ class GroupAfterLossTest extends LossScenario {
         pollUntil(() -> recent.has(writer.acknowledged.lastKey()) && early.getFirst().failure != null);
 
         early.forEach(member -> assertThat(member.failure).isInstanceOf(ExpiredException.class));
-        assertThat(recent.positions).containsExactlyElementsOf(writer.acknowledged.tailMap(first).keySet());
+        assertThat(recent.positions)
+                .containsExactlyElementsOf(writer.acknowledged.tailMap(first).keySet());
     }
 
     private void open(boolean hasMemory) {

@@ -71,6 +71,7 @@ final class LoneReader extends Reader {
 
     @Override
     public String toString() {
-        return check + " via " + subscriber.via() + " at " + (subscriber.isLocated() ? subscriber.position() : "no position");
+        return check + " via " + subscriber.via() + " at "
+                + (subscriber.isLocated() ? subscriber.position() : "no position");
     }
 }

@@ -98,7 +98,8 @@ final class GroupAudit {
             }
             for (; !due.isEmpty() && !got.isEmpty(); due.remove(), got.remove()) {
                 if (!due.peek().equals(got.peek())) {
-                    throw new KestrelException("A group's member got " + got.peek() + " instead of " + due.peek() + ".");
+                    throw new KestrelException(
+                            "A group's member got " + got.peek() + " instead of " + due.peek() + ".");
                 }
             }
             return due.isEmpty() ? Long.MAX_VALUE : due.peek().position;
@@ -126,7 +127,8 @@ final class GroupAudit {
         @Override
         public void onMessage(Message message) {
             if (System.nanoTime() - blockedNs > BLOCK_EVERY_NS) {
-                Venue.sleep(TimeUnit.NANOSECONDS.toMillis(venue.cluster.settings().behindAfterNs() / 3));
+                Venue.sleep(
+                        TimeUnit.NANOSECONDS.toMillis(venue.cluster.settings().behindAfterNs() / 3));
                 blockedNs = System.nanoTime();
             }
             super.onMessage(message);
