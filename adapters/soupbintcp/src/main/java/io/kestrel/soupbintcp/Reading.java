@@ -239,10 +239,10 @@ final class Reading implements Service, AutoCloseable {
         }
     }
 
-    static void requireNoLoss(long number, long nextInStream) {
-        if (nextInStream != number) {
-            throw new KestrelException("The cluster has lost whatever followed message " + (number - 1)
-                    + "; to read on, log in again at number " + nextInStream + ".");
+    static void requireNoLoss(long due, long found) {
+        if (found != due) {
+            throw new KestrelException("The cluster has lost whatever followed message " + (due - 1)
+                    + "; to read on, log in again at number " + found + ".");
         }
     }
 }

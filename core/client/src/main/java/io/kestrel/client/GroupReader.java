@@ -447,7 +447,7 @@ final class GroupReader implements Subscriber.Handler {
         long lag = subscriber.isLive() ? subscriber.lagNs() : subscriber.lagBytes();
         boolean losesGround = lag > lagAtLastTick && (!subscriber.isLive() || lag > harmfulLagNs);
         lagAtLastTick = lag;
-        if (losesGround && admitted + waiting.size() > 1 && ++member.strikes >= STRIKES) {
+        if (losesGround && ++member.strikes >= STRIKES) {
             member.strikes = 0;
             member.stepAside();
         }

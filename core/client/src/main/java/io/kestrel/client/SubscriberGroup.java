@@ -217,8 +217,11 @@ public final class SubscriberGroup implements AutoCloseable {
             int work = startReaders() + pollReaders();
             if (!isClosed) {
                 long nowNs = host.clock().nanoTime();
-                tidy(nowNs);
-                work += merge(nowNs);
+                boolean isTidying = nowNs >= tidyDueNs;
+                if (isTidying) {
+                    tidy(nowNs);
+                }
+                work += merge(isTidying, nowNs);
             }
             return work + reportFailures() + (arrivals.isEmpty() ? 0 : 1);
         } finally {
@@ -314,11 +317,11 @@ public final class SubscriberGroup implements AutoCloseable {
         return work;
     }
 
-    private int merge(long nowNs) {
+    private int merge(boolean isTidying, long nowNs) {
         int closed = 0;
         for (int i = readers.size() - 1; i >= 0; i--) {
             GroupReader reader = readers.get(i);
-            GroupReader target = readers.size() > 1 && reader.mayMerge() ? targetFor(i, nowNs) : null;
+            GroupReader target = readers.size() > 1 && reader.mayMerge() ? targetFor(i, isTidying, nowNs) : null;
             if (target != null) {
                 for (GroupMember member : reader.members()) {
                     reader.remove(member);
@@ -340,12 +343,15 @@ public final class SubscriberGroup implements AutoCloseable {
         return closed;
     }
 
-    /** A live reader joins an older live one, and a replay joins a replay. So only a reader that has itself proved level tells its members so. */
-    private GroupReader targetFor(int index, long nowNs) {
+    /**
+     * A live reader joins a live one, and a replay a replay. So only a reader that has itself proved level tells its members so. The newer
+     * of two live ones moves, as it has fewer members. But its source may always trail a little, so now and then the older may move instead.
+     */
+    private GroupReader targetFor(int index, boolean isTidying, long nowNs) {
         Subscriber own = readers.get(index).subscriber;
         boolean isGathering = !own.isLive() && nowNs - readers.get(index).sinceNs < GATHERING_NS;
         long reachBytes = NEAR_BYTES + (isGathering ? Math.min(GATHERING_BYTES, GATHERING_RATIO * own.lagBytes()) : 0);
-        for (int i = 0; i < (own.isLive() ? index : readers.size()); i++) {
+        for (int i = 0; i < (own.isLive() && !isTidying ? index : readers.size()); i++) {
             Subscriber other = readers.get(i).subscriber;
             long gapBytes = own.cursor().offset() - other.cursor().offset();
             if (i != index
@@ -365,9 +371,6 @@ public final class SubscriberGroup implements AutoCloseable {
 
     /** Drops the members that were closed, and brings back those that have recovered. */
     private void tidy(long nowNs) {
-        if (nowNs < tidyDueNs) {
-            return;
-        }
         tidyDueNs = nowNs + TIDYING_NS;
         for (GroupReader reader : readers) {
             boolean hasRecovered = reader.isAside && nowNs - reader.sinceNs > ASIDE_NS && reader.isLevel();

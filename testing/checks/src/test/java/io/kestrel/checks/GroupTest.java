@@ -61,12 +61,17 @@ class GroupTest {
     private SubscriberGroup group;
     private long offered;
     private long bytesToRemote;
+    private long lastDestination;
     private int mostReaders;
 
     GroupTest() {
         sender.onAcknowledged = () -> acknowledgedNs.put((long) sender.positions.size(), rig.world.nowNs());
-        rig.tap(datagram -> bytesToRemote +=
-                Address.ip(datagram.to()) == Address.ip(remote.address(0)) ? datagram.bytes().length : 0);
+        rig.tap(datagram -> {
+            if (Address.ip(datagram.to()) == Address.ip(remote.address(0))) {
+                bytesToRemote += datagram.bytes().length;
+                lastDestination = datagram.to();
+            }
+        });
     }
 
     @ParameterizedTest
@@ -245,6 +250,30 @@ class GroupTest {
 
         assertThat(blocker.numbers).isEqualTo(numbers(1, 100));
         assertThat(blocker.member.isAside()).isTrue();
+    }
+
+    @Test
+    void twoLiveReadersBecomeOneThoughTheNewerAlwaysTrails() {
+        open(Via.UDP);
+        Member first = join(From.LIVE, Filter.ALL);
+        awaitLocated();
+        publishInBackground(20_000, MS / 10);
+        pollFor(100 * MS);
+        long firstSocket = lastDestination;
+        rig.hosts.forEach(node -> rig.fabric.cut(node, remote));
+        rig.tap(datagram -> {
+            if (Address.ip(datagram.to()) == Address.ip(firstSocket)) {
+                rig.fabric.deliver(datagram, datagram.to() == firstSocket ? MS / 20 : 5 * MS);
+            }
+        });
+
+        Member second = join(From.LIVE, Filter.ALL);
+        pollUntil("they share one reader", () -> !second.numbers.isEmpty() && group.readers() == 1);
+        assertThat(offered).as("the stream has not paused").isLessThan(20_000);
+        readAll(20_000);
+
+        assertThat(first.numbers).isEqualTo(numbers(1, 20_000));
+        assertThat(second.numbers).isEqualTo(numbers(second.numbers.getFirst(), 20_000));
     }
 
     @Test
