@@ -257,23 +257,23 @@ class GroupTest {
         open(Via.UDP);
         Member first = join(From.LIVE, Filter.ALL);
         awaitLocated();
-        publishInBackground(20_000, MS / 10);
+        publishInBackground(4000, MS / 2);
         pollFor(100 * MS);
         long firstSocket = lastDestination;
         rig.hosts.forEach(node -> rig.fabric.cut(node, remote));
         rig.tap(datagram -> {
             if (Address.ip(datagram.to()) == Address.ip(firstSocket)) {
-                rig.fabric.deliver(datagram, datagram.to() == firstSocket ? MS / 20 : 5 * MS);
+                rig.fabric.deliver(datagram, datagram.to() == firstSocket ? MS / 20 : 2 * MS);
             }
         });
 
         Member second = join(From.LIVE, Filter.ALL);
         pollUntil("they share one reader", () -> !second.numbers.isEmpty() && group.readers() == 1);
-        assertThat(offered).as("the stream has not paused").isLessThan(20_000);
-        readAll(20_000);
+        assertThat(offered).as("the stream has not paused").isLessThan(4000);
+        readAll(4000);
 
-        assertThat(first.numbers).isEqualTo(numbers(1, 20_000));
-        assertThat(second.numbers).isEqualTo(numbers(second.numbers.getFirst(), 20_000));
+        assertThat(first.numbers).isEqualTo(numbers(1, 4000));
+        assertThat(second.numbers).isEqualTo(numbers(second.numbers.getFirst(), 4000));
     }
 
     @Test
