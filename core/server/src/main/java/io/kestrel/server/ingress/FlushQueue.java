@@ -77,6 +77,11 @@ final class FlushQueue<S extends FlushQueue.Entry> {
         return turns > 0;
     }
 
+    /** Gives every session one flush. */
+    void flushAll() {
+        flushRound(Integer.MAX_VALUE);
+    }
+
     private int flushOne(S session) {
         ((Entry) session).owedAnswers = 0;
         return flush.test(session) ? 1 : 0;

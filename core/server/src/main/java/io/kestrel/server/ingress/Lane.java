@@ -124,6 +124,9 @@ public final class Lane implements Worker, AutoCloseable {
         if (sequencerPipe.leadership != leadership) {
             leadership = sequencerPipe.leadership;
             callEveryone();
+            // No gateway resends before its call, so none of those waits behind another's answers.
+            dirty.flushAll();
+            socket.flush();
         }
         int work = 0;
         int datagrams = 0;
