@@ -27,3 +27,20 @@ returns [catches up first](returning-at-peak.md), and is cold for 2 s after that
 
 **Not tried.** JDK 25's ahead-of-time cache keeps profiles, but needs a training run in the build and still compiles on
 first use.
+
+## Nodes with few cores
+
+Once the peak fitted nodes of four cores, their fail-over was the slowest of all, since they never rehearsed. The new leader took 17 to 24 ms from winning to its first heartbeat, against 1, and the last gateway had its first answer
+150 to 210 ms after that. The runs had 2M a second from 400 sockets, on tmpfs, with four cores for each node and `election_timeout=30ms`. Each cell is the longest wait in ms at one freeze of the leader.
+
+| the followers | longest wait |
+|---|---|
+| never rehearse | 457, 672, 628; 150 once, for a node that had probably led before |
+| rehearse before they start | 71, 58 |
+| the same, with the launcher's flags for early compilation | 204, 87 |
+| **rehearse in turn, once the stream is busy** | 73, 102 |
+
+Rehearsing first would cost every small cluster, trials included, five seconds of each start. A light stream needs no warm leader, so `RehearsalCue` waits for a quarter of the peak. With no fault, the longest wait of
+a second was 23 to 66 ms while the followers rehearsed, and 26 to 64 in the same seconds of a run without, whose worst second had 204. The host was busy, so only a large cost would have shown.
+
+A leader that fails in the first seconds of a first peak still has a cold successor.

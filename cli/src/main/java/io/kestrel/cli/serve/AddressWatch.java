@@ -4,6 +4,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.transport.Address;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -28,9 +29,9 @@ final class AddressWatch {
         this.isOwn = isOwn;
     }
 
-    /** Checks once a second, until the node is to stop. */
-    void watchUntil(CompletableFuture<?> end) {
-        while (!end.isDone()) {
+    /** Checks once a second, until the node is to stop or the condition holds. */
+    void watchUntil(CompletableFuture<?> end, BooleanSupplier condition) {
+        while (!end.isDone() && !condition.getAsBoolean()) {
             check();
             end.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
         }

@@ -23,7 +23,6 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.HostNames;
 import io.kestrel.client.os.Hosts;
-import io.kestrel.client.status.NodeState;
 import io.kestrel.log.MemberChange;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.os.Shortage;
@@ -46,8 +45,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -66,8 +63,8 @@ import picocli.CommandLine.Option;
             "  kestrel node --cluster venue/cluster.toml --id 0 --data /data/kestrel"
         })
 public final class NodeCommand implements Runnable {
-
-    private static final long CATCH_UP_POLL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** A follower at the peak uses two. */
+    private static final int MIN_CORES_TO_REHEARSE = 4;
 
     @Mixin
     ClusterOption options;
@@ -239,16 +236,20 @@ public final class NodeCommand implements Runnable {
         CompletableFuture<Void> stop = Termination.interceptInServer();
         boolean spins = cluster.settings().spinNs() > 0;
         // A node that returns is missed, and falls further behind with each moment, so it rehearses once it is level.
-        boolean returns = !isFreshlyFormatted();
+        boolean rehearsesFirst = spins && isFreshlyFormatted();
+        boolean rehearsesLater =
+                !rehearsesFirst && (spins || Runtime.getRuntime().availableProcessors() >= MIN_CORES_TO_REHEARSE);
         // The folder is locked first, so that the lifelines' threads hold the lock too. One of them may be a killed
         // process's last thread, which alone waits for a polled write that is under way.
         try (FolderDisk disk =
                         spins ? new FolderDisk(data).pollingWhile(WorkerThread::hasCoreToSpare) : new FolderDisk(data);
                 DeathNotices deathNotices = new DeathNotices(cluster, id)) {
-            if (spins && !returns) {
+            if (rehearsesFirst) {
                 Rehearsal.run(cluster, id, stop::isDone);
+                // What that has left would otherwise be collected while messages wait.
+                System.gc();
             }
-            while (serve(cluster, key, disk, mode, records, spins && returns, deathNotices, stop)) {
+            while (serve(cluster, key, disk, mode, records, rehearsesLater, deathNotices, stop)) {
                 mode = mode.importing();
             }
         }
@@ -269,8 +270,6 @@ public final class NodeCommand implements Runnable {
                 mode.acceptsLoss() ? RevokedKeysFile.beside(options.file()).read() : new long[0];
         CompletableFuture<ImportNeededException> again = new CompletableFuture<>();
         CompletableFuture<?> end = CompletableFuture.anyOf(stop, again);
-        // What starting has left alive would otherwise be copied by the first collection, while messages wait.
-        System.gc();
         Host host = Hosts.of(cluster);
         Store store = ColdStores.open(cluster, id);
         // The store closes first, or a thread that waits for it would hold up the rest.
@@ -298,10 +297,11 @@ public final class NodeCommand implements Runnable {
                 records.noteOutcome(node, mode, end);
             }
             if (rehearses) {
-                awaitCatchUp(node, cluster, end);
+                RehearsalCue cue = new RehearsalCue(cluster.settings(), id);
+                addressWatch.watchUntil(end, () -> cue.isDue(node.state()));
                 Shortage.runWithoutWaiting(() -> Rehearsal.run(cluster, id, end::isDone));
             }
-            addressWatch.watchUntil(end);
+            addressWatch.watchUntil(end, () -> false);
             OrderlyStop.handOver(node, id);
             if (stop.isDone()) {
                 OrderlyStop.flushToColdTier(node, id);
@@ -383,17 +383,6 @@ public final class NodeCommand implements Runnable {
         return Files.exists(data.resolve(HardStateFile.FILE))
                 && names != null
                 && Arrays.stream(names).allMatch(name -> Segments.positionOf(name) < 0);
-    }
-
-    /** Until then it cannot win an election, and the copy needs the compiler and the cores. */
-    private static void awaitCatchUp(Node node, Cluster cluster, CompletableFuture<?> stop) {
-        NodeState state;
-        do {
-            LockSupport.parkNanos(CATCH_UP_POLL_NS);
-            state = node.state();
-        } while (!stop.isDone()
-                && !(state.isReady(cluster.settings())
-                        && state.behindBytes() < cluster.settings().segmentBytes()));
     }
 
     /**
