@@ -1,12 +1,11 @@
 package io.kestrel.archive;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -16,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class StrideMac {
     private static final int BLOCK_WORDS = 512;
     private static final int PAIR_BYTES = 2 * Long.BYTES;
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long FIRST_KEY = UnsafeApi.arrayBaseOffset(long[].class);
 
     /** Keeps a code that was made for one use from passing for another. */
     private enum Use {
@@ -27,9 +26,6 @@ final class StrideMac {
     }
 
     private final byte[] secret;
-    /** The compiler hoists the bounds checks of an array out of the loop, but not those of a buffer. */
-    private final byte[] block = new byte[BLOCK_WORDS * Long.BYTES];
-
     private final long[] nhKey = new long[BLOCK_WORDS];
     private final MessageDigest sha256 = Hasher.sha256();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Hash.BYTES]);
@@ -102,14 +98,17 @@ final class StrideMac {
         return finish();
     }
 
+    /** With the launcher's flags the compiler would check the bounds of every word, even in an array. The pairs lie within one block. */
     private void addPairs(DirectBuffer buffer, int offset, int pairs) {
-        buffer.getBytes(offset, block, 0, pairs * PAIR_BYTES);
+        long start = buffer.addressOffset() + Objects.checkFromIndexSize(offset, pairs * PAIR_BYTES, buffer.capacity());
+        byte[] array = buffer.byteArray();
+        long[] key = nhKey;
+        long keyStart = FIRST_KEY + (long) Long.BYTES * (words % BLOCK_WORDS);
         long lowSum = low;
         long highSum = high;
-        int key = words % BLOCK_WORDS;
-        for (int i = 0; i < 2 * pairs; i += 2) {
-            long first = (long) WORD.get(block, i * Long.BYTES) + nhKey[key + i];
-            long second = (long) WORD.get(block, (i + 1) * Long.BYTES) + nhKey[key + i + 1];
+        for (int at = 0; at < pairs * PAIR_BYTES; at += PAIR_BYTES) {
+            long first = UnsafeApi.getLong(array, start + at) + UnsafeApi.getLong(key, keyStart + at);
+            long second = UnsafeApi.getLong(array, start + at + Long.BYTES) + UnsafeApi.getLong(key, keyStart + at + Long.BYTES);
             lowSum += first * second;
             highSum += Math.unsignedMultiplyHigh(first, second);
         }
