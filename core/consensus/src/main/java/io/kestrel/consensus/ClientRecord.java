@@ -1,7 +1,5 @@
 package io.kestrel.consensus;
 
-import org.agrona.UnsafeApi;
-
 /** One client ID's line in the table: who holds it, its last number, and where its recent messages are. */
 public final class ClientRecord {
     /** The position of a message that is no longer remembered. */
@@ -11,7 +9,6 @@ public final class ClientRecord {
     public static final long LONG_AGO = Long.MIN_VALUE;
 
     static final int FIRST_RECENT = 16;
-    private static final long FIRST_SLOT = UnsafeApi.arrayBaseOffset(long[].class);
 
     final int id;
     int generation;
@@ -26,10 +23,12 @@ public final class ClientRecord {
     long freedAt;
 
     long lastSeq;
-    /** Holds the positions of the numbers from {@code firstRecent} to {@code lastSeq}. */
-    long[] recent = new long[FIRST_RECENT];
+    private final PositionPool pool;
+    /** The pool's chunk for the next number, unless that starts a new one. */
+    long chunk = PositionPool.NO_CHUNK;
+    /** The chunks of the numbers from {@code firstRecent} to {@code lastSeq}. */
+    private long[] chunks = new long[2 * FIRST_RECENT / PositionPool.CHUNK_SLOTS];
 
-    /** A copy of the array's length. The array is large, so reading its own would cost each message a cache miss and a TLB miss. */
     int recentSlots = FIRST_RECENT;
 
     long firstRecent = 1;
@@ -53,7 +52,8 @@ public final class ClientRecord {
     /** Of the ID, generation, token, history, last number and {@link #recentSlots}. A bit that flips in one of those would double a message, or refuse one. */
     private long parity;
 
-    ClientRecord(int id) {
+    ClientRecord(int id, PositionPool pool) {
+        this.pool = pool;
         this.id = id;
         onChanged();
     }
@@ -137,13 +137,14 @@ public final class ClientRecord {
     }
 
     public long positionOf(long seq) {
-        return seq >= firstRecent && seq <= lastSeq ? recent[slot(seq)] : FORGOTTEN;
+        boolean isRecent = seq >= firstRecent && seq <= lastSeq && pool.isKept(chunks[indexOf(seq, chunks)]);
+        return isRecent ? guessPositionOf(seq) : FORGOTTEN;
     }
 
     /** For any thread: where that message probably is. The caller must check the frame that it finds there. */
     public long guessPositionOf(long seq) {
-        long[] positions = recent;
-        return positions[(int) seq & positions.length - 1];
+        long[] known = chunks;
+        return pool.get(known[indexOf(seq, known)], seq);
     }
 
     /** For a number whose position is remembered: the generation of the twin whose copy it is, or 0. */
@@ -166,10 +167,23 @@ public final class ClientRecord {
     }
 
     void remember(long seq, long position) {
-        UnsafeApi.putLong(recent, FIRST_SLOT + (long) Long.BYTES * slot(seq), position);
+        if ((seq & PositionPool.CHUNK_SLOTS - 1) == 0 || !pool.isKept(chunk)) {
+            takeChunk(seq);
+        }
+        pool.put(chunk, seq, position);
         if (recentTwins != null) {
             recentTwins[slot(seq)] = (int) twin;
         }
+    }
+
+    private void takeChunk(long seq) {
+        firstRecent = (seq & PositionPool.CHUNK_SLOTS - 1) == 0 ? firstRecent : seq;
+        chunk = pool.newChunk();
+        chunks[indexOf(seq, chunks)] = chunk;
+    }
+
+    private static int indexOf(long seq, long[] among) {
+        return (int) (seq >>> 3) & among.length - 1;
     }
 
     boolean isRecentFull() {
@@ -177,16 +191,16 @@ public final class ClientRecord {
     }
 
     void growRecent() {
-        long[] larger = new long[recent.length * 8];
-        int[] moreTwins = recentTwins == null ? null : new int[larger.length];
+        long[] larger = new long[chunks.length * 8];
+        int[] moreTwins = recentTwins == null ? null : new int[recentSlots * 8];
         for (long seq = firstRecent; seq <= lastSeq; seq++) {
-            larger[(int) seq & larger.length - 1] = positionOf(seq);
+            larger[indexOf(seq, larger)] = chunks[indexOf(seq, chunks)];
             if (moreTwins != null) {
-                moreTwins[(int) seq & larger.length - 1] = recentTwins[slot(seq)];
+                moreTwins[(int) seq & moreTwins.length - 1] = recentTwins[slot(seq)];
             }
         }
-        recent = larger;
-        recentSlots = larger.length;
+        chunks = larger;
+        recentSlots *= 8;
         onChanged();
         recentTwins = moreTwins;
     }
