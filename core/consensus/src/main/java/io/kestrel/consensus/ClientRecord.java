@@ -1,5 +1,7 @@
 package io.kestrel.consensus;
 
+import org.agrona.UnsafeApi;
+
 /** One client ID's line in the table: who holds it, its last number, and where its recent messages are. */
 public final class ClientRecord {
     /** The position of a message that is no longer remembered. */
@@ -9,6 +11,7 @@ public final class ClientRecord {
     public static final long LONG_AGO = Long.MIN_VALUE;
 
     static final int FIRST_RECENT = 16;
+    private static final long FIRST_SLOT = UnsafeApi.arrayBaseOffset(long[].class);
 
     final int id;
     int generation;
@@ -23,12 +26,10 @@ public final class ClientRecord {
     long freedAt;
 
     long lastSeq;
-    private final PositionPool pool;
-    /** The pool's chunk for the next number, unless that starts a new one. */
-    long chunk = PositionPool.NO_CHUNK;
-    /** The chunks of the numbers from {@code firstRecent} to {@code lastSeq}. */
-    private long[] chunks = new long[2 * FIRST_RECENT / PositionPool.CHUNK_SLOTS];
+    /** Holds the positions of the numbers from {@code firstRecent} to {@code lastSeq}. */
+    long[] recent = new long[FIRST_RECENT];
 
+    /** A copy of the array's length. The array is large, so reading its own would cost each message a cache miss and a TLB miss. */
     int recentSlots = FIRST_RECENT;
 
     long firstRecent = 1;
@@ -52,8 +53,7 @@ public final class ClientRecord {
     /** Of the ID, generation, token, history, last number and {@link #recentSlots}. A bit that flips in one of those would double a message, or refuse one. */
     private long parity;
 
-    ClientRecord(int id, PositionPool pool) {
-        this.pool = pool;
+    ClientRecord(int id) {
         this.id = id;
         onChanged();
     }
@@ -137,14 +137,13 @@ public final class ClientRecord {
     }
 
     public long positionOf(long seq) {
-        boolean isRecent = seq >= firstRecent && seq <= lastSeq && pool.isKept(chunks[indexOf(seq, chunks)]);
-        return isRecent ? guessPositionOf(seq) : FORGOTTEN;
+        return seq >= firstRecent && seq <= lastSeq ? recent[slot(seq)] : FORGOTTEN;
     }
 
     /** For any thread: where that message probably is. The caller must check the frame that it finds there. */
     public long guessPositionOf(long seq) {
-        long[] known = chunks;
-        return pool.get(known[indexOf(seq, known)], seq);
+        long[] positions = recent;
+        return positions[(int) seq & positions.length - 1];
     }
 
     /** For a number whose position is remembered: the generation of the twin whose copy it is, or 0. */
@@ -167,23 +166,10 @@ public final class ClientRecord {
     }
 
     void remember(long seq, long position) {
-        if ((seq & PositionPool.CHUNK_SLOTS - 1) == 0 || !pool.isKept(chunk)) {
-            takeChunk(seq);
-        }
-        pool.put(chunk, seq, position);
+        UnsafeApi.putLong(recent, FIRST_SLOT + (long) Long.BYTES * slot(seq), position);
         if (recentTwins != null) {
             recentTwins[slot(seq)] = (int) twin;
         }
-    }
-
-    private void takeChunk(long seq) {
-        firstRecent = (seq & PositionPool.CHUNK_SLOTS - 1) == 0 ? firstRecent : seq;
-        chunk = pool.newChunk();
-        chunks[indexOf(seq, chunks)] = chunk;
-    }
-
-    private static int indexOf(long seq, long[] among) {
-        return (int) (seq >>> 3) & among.length - 1;
     }
 
     boolean isRecentFull() {
@@ -191,16 +177,16 @@ public final class ClientRecord {
     }
 
     void growRecent() {
-        long[] larger = new long[chunks.length * 8];
-        int[] moreTwins = recentTwins == null ? null : new int[recentSlots * 8];
+        long[] larger = new long[recent.length * 8];
+        int[] moreTwins = recentTwins == null ? null : new int[larger.length];
         for (long seq = firstRecent; seq <= lastSeq; seq++) {
-            larger[indexOf(seq, larger)] = chunks[indexOf(seq, chunks)];
+            larger[(int) seq & larger.length - 1] = positionOf(seq);
             if (moreTwins != null) {
-                moreTwins[(int) seq & moreTwins.length - 1] = recentTwins[slot(seq)];
+                moreTwins[(int) seq & larger.length - 1] = recentTwins[slot(seq)];
             }
         }
-        chunks = larger;
-        recentSlots *= 8;
+        recent = larger;
+        recentSlots = larger.length;
         onChanged();
         recentTwins = moreTwins;
     }

@@ -49,7 +49,6 @@ public final class ClientTable implements LogState {
     private final Geometry geometry;
     private final CheckpointLimits limits;
     private final LoggedTime time;
-    private final PositionPool pool;
     private final Int2ObjectHashMap<ClientRecord> byId = new Int2ObjectHashMap<>();
     private final List<ClientRecord> clients = new ArrayList<>();
     /** Taken out of the table by revocations that a new leader might yet cut from the log. */
@@ -66,7 +65,6 @@ public final class ClientTable implements LogState {
         this.geometry = geometry;
         this.limits = limits;
         this.time = time;
-        this.pool = new PositionPool(geometry);
     }
 
     /** Null for an ID that has never been opened. */
@@ -110,7 +108,7 @@ public final class ClientTable implements LogState {
         if (client.isRecentFull()) {
             if (client.recentSlots < MAX_RECENT && recentInAll < MAX_RECENT_IN_ALL) {
                 client.growRecent();
-                recentInAll += client.recentSlots;
+                recentInAll += client.recent.length;
             } else {
                 client.firstRecent++;
             }
@@ -208,7 +206,7 @@ public final class ClientTable implements LogState {
     }
 
     ClientRecord setHolder(int id, int generation, Holder holder) {
-        ClientRecord client = get(id) == null ? add(new ClientRecord(id, pool)) : get(id);
+        ClientRecord client = get(id) == null ? add(new ClientRecord(id)) : get(id);
         client.setHolder(generation, holder);
         return client;
     }
@@ -333,7 +331,7 @@ public final class ClientTable implements LogState {
     @Override
     public void readSection(DirectBuffer buffer, int offset, int bytes) {
         for (int at = offset; at < offset + bytes; at += LINE_BYTES) {
-            ClientRecord client = add(new ClientRecord(buffer.getInt(at), pool));
+            ClientRecord client = add(new ClientRecord(buffer.getInt(at)));
             client.lastSeq = lastSeqOf(buffer, at);
             client.firstRecent = client.lastSeq + 1;
             long opener = client.lastSeq == 0 ? buffer.getLong(at + LAST_SEQ) : 0;
@@ -373,7 +371,7 @@ public final class ClientTable implements LogState {
         client.twin = token;
         client.twinEpoch = epoch;
         if (client.recentTwins == null) {
-            client.recentTwins = new int[client.recentSlots];
+            client.recentTwins = new int[client.recent.length];
         }
     }
 }
