@@ -26,7 +26,7 @@ public final class ClientRecord {
     long freedAt;
 
     long lastSeq;
-    /** Holds the positions of the numbers from {@code firstRecent} to {@code lastSeq}. */
+    /** Holds the positions of the numbers from {@code firstRecent} to {@code lastSeq}, or of the last that fit. */
     long[] recent = new long[FIRST_RECENT];
 
     /** A copy of the array's length. The array is large, so reading its own would cost each message a cache miss and a TLB miss. */
@@ -137,7 +137,7 @@ public final class ClientRecord {
     }
 
     public long positionOf(long seq) {
-        return seq >= firstRecent && seq <= lastSeq ? recent[slot(seq)] : FORGOTTEN;
+        return seq >= oldestRecent() && seq <= lastSeq ? recent[slot(seq)] : FORGOTTEN;
     }
 
     /** For any thread: where that message probably is. The caller must check the frame that it finds there. */
@@ -165,15 +165,24 @@ public final class ClientRecord {
         onChanged();
     }
 
-    void remember(long seq, long position) {
+    /** Takes the next number. The parity changes only as that does, so it still shows a bit that has flipped elsewhere. */
+    void onMessage(long seq, long position) {
+        parity ^= lastSeq ^ seq;
+        lastSeq = seq;
         UnsafeApi.putLong(recent, FIRST_SLOT + (long) Long.BYTES * slot(seq), position);
         if (recentTwins != null) {
             recentTwins[slot(seq)] = (int) twin;
         }
     }
 
-    boolean isRecentFull() {
-        return lastSeq - firstRecent + 1 == recentSlots;
+    void undoFrom(long seq) {
+        firstRecent = Math.min(oldestRecent(), seq);
+        lastSeq = Math.min(lastSeq, seq - 1);
+        onChanged();
+    }
+
+    private long oldestRecent() {
+        return Math.max(firstRecent, lastSeq - recentSlots + 1);
     }
 
     void growRecent() {

@@ -105,17 +105,17 @@ public final class ClientTable implements LogState {
         if (client == null || seq != client.lastSeq + 1) {
             throw outOfOrder(position);
         }
-        if (client.isRecentFull()) {
-            if (client.recentSlots < MAX_RECENT && recentInAll < MAX_RECENT_IN_ALL) {
-                client.growRecent();
-                recentInAll += client.recent.length;
-            } else {
-                client.firstRecent++;
-            }
+        if (seq - client.firstRecent == client.recentSlots) {
+            growIfAllowed(client);
         }
-        client.remember(seq, position);
-        client.lastSeq = seq;
-        client.onChanged();
+        client.onMessage(seq, position);
+    }
+
+    private void growIfAllowed(ClientRecord client) {
+        if (client.recentSlots < MAX_RECENT && recentInAll < MAX_RECENT_IN_ALL) {
+            client.growRecent();
+            recentInAll += client.recent.length;
+        }
     }
 
     /**
@@ -226,9 +226,7 @@ public final class ClientTable implements LogState {
     void undoMessage(Batch message) {
         ClientRecord client = get(message.client());
         if (client != null) {
-            client.lastSeq = Math.min(client.lastSeq, message.seq() - 1);
-            client.onChanged();
-            client.firstRecent = Math.min(client.firstRecent, client.lastSeq + 1);
+            client.undoFrom(message.seq());
         }
     }
 
