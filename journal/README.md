@@ -50,7 +50,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Where the wait goes after an election](after-the-election.md)
 - [Who sends to the followers](replicator-threads.md)
 - [Jumbo frames that need no setting](jumbo-frames.md)
-- [A follower's helper](a-followers-helper.md)
+- [A second receiver for a follower](a-second-receiver.md)
 - [Heartbeats, the thin link, and who counts a majority](heartbeats-and-membership.md)
 - [A node that returns at peak](returning-at-peak.md)
 - [A fresh copy races the recycling](copying-against-recycling.md)

@@ -346,7 +346,7 @@
     <field name="window" id="6" type="int32"/>
     <field name="flow" id="7" type="int32"/>
     <field name="datagramBytes" id="8" type="int32" description="The longest that the follower takes"/>
-    <field name="toHelper" id="9" type="int8" sinceVersion="9" description="This flow should go to the port of the follower's replicator for the leader"/>
+    <field name="toSecondReceiver" id="9" type="int8" sinceVersion="9" description="This flow should go to the port of the follower's replicator for the leader"/>
   </sbe:message>
   <sbe:message name="Probe" id="33" description="Where does the leader's log leave this one?">
     <field name="sender" id="1" type="int32"/>

@@ -108,7 +108,8 @@ final class StrideMac {
         long highSum = high;
         for (int at = 0; at < pairs * PAIR_BYTES; at += PAIR_BYTES) {
             long first = UnsafeApi.getLong(array, start + at) + UnsafeApi.getLong(key, keyStart + at);
-            long second = UnsafeApi.getLong(array, start + at + Long.BYTES) + UnsafeApi.getLong(key, keyStart + at + Long.BYTES);
+            long second = UnsafeApi.getLong(array, start + at + Long.BYTES)
+                    + UnsafeApi.getLong(key, keyStart + at + Long.BYTES);
             lowSum += first * second;
             highSum += Math.unsignedMultiplyHigh(first, second);
         }

@@ -121,7 +121,7 @@ public enum Counter {
     CLIENT_IDS("Client IDs in the cluster's table. One that has had a message stays for good."),
     CLIENT_IDS_LEFT("How many more client IDs the table takes from keys of over 256 IDs."),
     SWEPT_BYTES("Bytes that sweeps have fetched for late readers, each counted once however many share it."),
-    HELPER_SHIFTS("Times that this follower was short of time, and had a second thread receive the log."),
+    SECOND_RECEIVER_STARTS("Times that this follower was short of time, and had a second thread receive the log."),
     ;
 
     private final String help;

@@ -99,26 +99,26 @@ class ReplicationPathTest {
 
         replicated.clear();
         sender.publish(200);
-        assertThat(replicated).anyMatch(this::isToHelper).noneMatch(this::isToConsensusThread);
+        assertThat(replicated).anyMatch(this::isToSecondReceiver).noneMatch(this::isToConsensusThread);
 
         rig.world.runFor(300 * MS);
         replicated.clear();
         sender.publish(1);
-        assertThat(replicated).anyMatch(this::isToConsensusThread).noneMatch(this::isToHelper);
+        assertThat(replicated).anyMatch(this::isToConsensusThread).noneMatch(this::isToSecondReceiver);
     }
 
     @Test
-    void followerWhoseHelperCannotBeReachedGoesOnAlone() {
+    void followerWhoseSecondReceiverCannotBeReachedGoesOnAlone() {
         overloadFollower();
 
-        rig.fabric.setBlocked(rig.hosts.get(leader), helperAddress(), true);
+        rig.fabric.setBlocked(rig.hosts.get(leader), secondReceiverAddress(), true);
         sender.publish(20);
 
         awaitFollowerLevel();
     }
 
     @Test
-    void helperThatWakesAfterItsNodeHasWonAnElectionChangesNothing() {
+    void secondReceiverThatWakesAfterAnElectionChangesNothing() {
         overloadFollower();
         taskOfFollower("core").chargeForWork(0);
         taskOfFollower("replicator-" + leader).hold(SECOND);
@@ -127,15 +127,17 @@ class ReplicationPathTest {
         Sender lost = new Sender(rig, rig.outside, 2);
         replicated.clear();
         rig.await(
-                "the helper has a record that nobody else has",
-                () -> replicated.stream().anyMatch(datagram -> isToHelper(datagram) && datagram.bytes().length > 150));
+                "the second receiver has a record that nobody else has",
+                () -> replicated.stream()
+                        .anyMatch(datagram -> isToSecondReceiver(datagram) && datagram.bytes().length > 150));
         rig.programs[leader].kill();
         lost.program.kill();
 
         rig.await("another node leads", () -> rig.leader() >= 0);
         sender.publish(20);
         rig.world.runFor(SECOND);
-        sender.publish(20);
+        Receiver fromItsMemory = new Receiver(rig, List.of(rig.cluster.feedAddress(follower)));
+        rig.await("all has been read there", () -> fromItsMemory.positions.equals(sender.positions));
 
         assertThat(rig.programs[follower].isAlive()).isTrue();
         assertThat(count(follower, Counter.BATCHES_REJECTED)).isZero();
@@ -166,10 +168,10 @@ class ReplicationPathTest {
     private void overloadFollower() {
         start(1500, 1500);
         taskOfFollower("core").chargeForWork(20 * US);
-        for (int round = 0; round < 20 && count(follower, Counter.HELPER_SHIFTS) == 0; round++) {
+        for (int round = 0; round < 20 && count(follower, Counter.SECOND_RECEIVER_STARTS) == 0; round++) {
             sender.publish(100);
         }
-        assertThat(count(follower, Counter.HELPER_SHIFTS)).isPositive();
+        assertThat(count(follower, Counter.SECOND_RECEIVER_STARTS)).isPositive();
         awaitFollowerLevel();
     }
 
@@ -206,12 +208,12 @@ class ReplicationPathTest {
                 .orElseThrow();
     }
 
-    private long helperAddress() {
+    private long secondReceiverAddress() {
         return rig.cluster.replicatorAddress(follower, leader);
     }
 
-    private boolean isToHelper(Datagram datagram) {
-        return datagram.to() == helperAddress();
+    private boolean isToSecondReceiver(Datagram datagram) {
+        return datagram.to() == secondReceiverAddress();
     }
 
     private boolean isToConsensusThread(Datagram datagram) {

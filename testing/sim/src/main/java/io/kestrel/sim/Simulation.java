@@ -36,7 +36,7 @@ public final class Simulation {
             Counter.RESETS,
             Counter.CATCH_UPS,
             Counter.NAKS_RECEIVED,
-            Counter.HELPER_SHIFTS,
+            Counter.SECOND_RECEIVER_STARTS,
             Counter.DUPLICATES,
             Counter.CONFLICTS,
             Counter.ARCHIVE_LOOKUPS,
@@ -136,7 +136,7 @@ public final class Simulation {
         venue.world.after(random.nextLong(100 * MS), () -> varyJumboFrames(venue, random));
     }
 
-    /** Each datagram of the log takes the founders' consensus threads some time, so that a burst makes followers call their helpers. */
+    /** Each datagram of the log takes the founders' consensus threads some time, so that a burst makes followers call their second receivers. */
     private static void slowConsensusInSomeRuns(Venue venue, long durationNs) {
         RandomStream random = venue.world.stream("slow consensus");
         if (random.chance(0.25)) {

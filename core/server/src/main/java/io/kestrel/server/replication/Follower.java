@@ -71,7 +71,7 @@ final class Follower {
 
     private Stage stage = Stage.MATCHING;
     private int flow;
-    private boolean isHelped;
+    private boolean hasSecondReceiver;
     /** How far the load has been counted. */
     private long countedEnd;
 
@@ -283,14 +283,14 @@ final class Follower {
     private void moveFlow() {
         for (Replicator replicator : replicators) {
             if (replicator.peer() == leader) {
-                isHelped = load.needsHelp();
+                hasSecondReceiver = load.needsHelp();
                 flow++;
                 wantOwed = true;
-                if (isHelped) {
-                    node.counters().increment(Counter.HELPER_SHIFTS);
+                if (hasSecondReceiver) {
+                    node.counters().increment(Counter.SECOND_RECEIVER_STARTS);
                     SharedKey key = PeerChannel.key(node, replica.history());
-                    replicator.helper.assign(
-                            new InflowHelper.Task(inflow, node.members().idAt(leader), epoch, key, peers.network));
+                    replicator.secondReceiver.assign(
+                            new SecondReceiver.Task(inflow, node.members().idAt(leader), epoch, key, peers.network));
                 }
             }
         }
@@ -395,7 +395,7 @@ final class Follower {
         toldReceived = received();
         toldNs = nowNs;
         long end = stage == Stage.LIVE ? limit() : toldReceived;
-        if (isHelped && stage == Stage.LIVE) {
+        if (hasSecondReceiver && stage == Stage.LIVE) {
             replica.terms.reserve(end);
             inflow.onReserved(end);
         }
@@ -408,7 +408,7 @@ final class Follower {
                 .echoNs(echoNs)
                 .window((int) (end - toldReceived))
                 .flow(flow)
-                .toHelper(Wire.flag(isHelped))
+                .toSecondReceiver(Wire.flag(hasSecondReceiver))
                 .datagramBytes(node.settings().replicationDatagramBytes());
         inflow.writeGaps(peers.wire, nowNs);
         peers.send(leader, replicatorAddress, peers.key);

@@ -6,10 +6,10 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReplicateDecoder;
 
 /**
- * One leader's log on its way into a follower's term buffers. The consensus thread owns it, and an {@link InflowHelper} may add to it.
+ * One leader's log on its way into a follower's term buffers. The consensus thread owns it, and a {@link SecondReceiver} may add to it.
  *
  * <p>The buffers still have one writer at a time. Bytes are stored under a lock, only beyond what has been received, and only in
- * room that the consensus thread has reserved. Once {@link #close} returns, nothing more is stored, whatever the helper was doing.
+ * room that the consensus thread has reserved. Once {@link #close} returns, nothing more is stored, whatever the second receiver was doing.
  */
 final class Inflow {
     private final Ring ring;
@@ -47,7 +47,7 @@ final class Inflow {
         }
     }
 
-    /** The term buffers are reserved that far, so the helper may store bytes up to there. */
+    /** The term buffers are reserved that far, so the second receiver may store bytes up to there. */
     void onReserved(long end) {
         synchronized (window) {
             reservedEnd = Math.max(reservedEnd, end);
@@ -60,7 +60,7 @@ final class Inflow {
         }
     }
 
-    /** For the helper: as the other {@code accept}, within what is reserved. */
+    /** For the second receiver: as the other {@code accept}, within what is reserved. */
     void accept(ReplicateDecoder data, Wire wire, long nowNs) {
         synchronized (window) {
             accept(data, wire, reservedEnd, nowNs);

@@ -3,9 +3,9 @@ package io.kestrel.server.replication;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides whether a follower needs its {@link InflowHelper}, which costs a core and a hand-off. It does once the consensus thread has
+ * Decides whether a follower needs its {@link SecondReceiver}, which costs a core and a hand-off. It does once the consensus thread has
  * taken in a whole window without ever catching up with its socket. The rate meanwhile is what that thread can do alone, so the
- * helper is let go when the stream has less than half of it. That includes a helper that the leader cannot reach.
+ * second receiver is let go when the stream has less than half of it. That includes a second receiver that the leader cannot reach.
  */
 final class InflowLoad {
     /** So much takes a thread some tens of microseconds. One that keeps up often finds less. */

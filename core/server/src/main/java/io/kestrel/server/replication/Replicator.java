@@ -27,7 +27,7 @@ import org.agrona.DirectBuffer;
 /**
  * The thread that sends the leader's log to one follower, straight from the term buffers. It has a socket of its own,
  * on which that follower says what it has and lacks; what the follower has synced goes to the consensus thread. While that
- * other node leads instead, this thread runs the {@link InflowHelper}.
+ * other node leads instead, this thread runs the {@link SecondReceiver}.
  */
 public final class Replicator implements Worker, SendWindow.Source {
     private static final int BURST_DATAGRAMS = 44;
@@ -59,7 +59,7 @@ public final class Replicator implements Worker, SendWindow.Source {
      */
     final Runnable progressSignal;
 
-    final InflowHelper helper;
+    final SecondReceiver secondReceiver;
 
     private final NodeContext node;
     private final int follower;
@@ -94,8 +94,8 @@ public final class Replicator implements Worker, SendWindow.Source {
     /** The follower's number for the flow; 0 if it has asked for none. */
     private int flow;
 
-    private boolean isFlowToHelper;
-    private int helpedDatagrams;
+    private boolean isToSecondReceiver;
+    private int logDatagrams;
 
     /** The longest datagram that both ends take, and how much of any datagram is not the stream. */
     private int agreedBytes;
@@ -129,7 +129,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         this.history = storage.history();
         this.key = PeerChannel.key(node, history);
         this.challenges = challenges;
-        this.helper = new InflowHelper(node, wire, challenges);
+        this.secondReceiver = new SecondReceiver(node, wire, challenges);
         followSlot();
     }
 
@@ -180,10 +180,10 @@ public final class Replicator implements Worker, SendWindow.Source {
             flow = 0;
         }
         int bytes = flow > 0 ? transmit() : 0;
-        helpedDatagrams = 0;
+        logDatagrams = 0;
         socket.receive(receiver);
-        helper.publish();
-        return helpedDatagrams + bytes + (flow > 0 ? transmit() : 0);
+        secondReceiver.publish();
+        return logDatagrams + bytes + (flow > 0 ? transmit() : 0);
     }
 
     @Override
@@ -216,7 +216,7 @@ public final class Replicator implements Worker, SendWindow.Source {
                 || node.members().isLeaving(follower)) {
             return 0;
         }
-        long to = isFlowToHelper
+        long to = isToSecondReceiver
                 ? node.cluster().replicatorAddress(follower, node.id())
                 : node.cluster().peerAddress(follower);
         challenges.send(wire, socket, follower, to, key);
@@ -313,7 +313,7 @@ public final class Replicator implements Worker, SendWindow.Source {
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
         if (type == ReplicateDecoder.TEMPLATE_ID) {
-            helpedDatagrams += helper.onReplicate(nowNs) ? 1 : 0;
+            logDatagrams += secondReceiver.onReplicate(nowNs) ? 1 : 0;
         } else if (type != Wire.MALFORMED && type != WantDecoder.TEMPLATE_ID && wire.isFromLaterVersion()) {
             return;
         } else if (type != WantDecoder.TEMPLATE_ID
@@ -342,7 +342,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         leastRoundTripNs = Math.min(leastRoundTripNs, nowNs - echoNs);
         if (want.flow() > flow && storage.clearance.askToReplicate()) {
             flow = want.flow();
-            isFlowToHelper = want.toHelper() == 1;
+            isToSecondReceiver = want.toSecondReceiver() == 1;
             sendWindow.restartAt(want.received());
             wire.begin(replicate);
             agreedBytes = wire.agreeOn(want.datagramBytes());

@@ -11,14 +11,14 @@ import io.kestrel.transport.wire.ReplicateDecoder;
 
 /**
  * What a follower's {@link Replicator} for its leader does, as it has nothing to send: it receives and decrypts the log for a
- * consensus thread that is short of time. That is over half of a follower's work (journal/a-followers-helper.md). It changes
+ * consensus thread that is short of time. That is over half of a follower's work (journal/a-second-receiver.md). It changes
  * nothing but the {@link Inflow}, and ignores every other epoch.
  */
-final class InflowHelper {
+final class SecondReceiver {
     /** The consensus thread can then verify these bytes while they are in a cache, and while the next are decrypted. */
     private static final int BYTES_PER_PUBLISH = 64 << 10;
 
-    /** @param key is for the helper's thread alone */
+    /** @param key is for the second receiver's thread alone */
     record Task(Inflow inflow, int leaderId, int epoch, SharedKey key, Network consensus) {}
 
     private final NodeContext node;
@@ -33,7 +33,7 @@ final class InflowHelper {
 
     private int unpublishedBytes;
 
-    InflowHelper(NodeContext node, Wire wire, PeerChallenges challenges) {
+    SecondReceiver(NodeContext node, Wire wire, PeerChallenges challenges) {
         this.node = node;
         this.wire = wire;
         this.challenges = challenges;
