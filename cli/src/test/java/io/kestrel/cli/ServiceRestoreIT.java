@@ -14,6 +14,8 @@ import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
+import io.kestrel.outputs.OutputReader;
+import io.kestrel.outputs.OutputsLostException;
 import io.kestrel.service.Context;
 import io.kestrel.service.Output;
 import io.kestrel.service.Service;
@@ -150,7 +152,15 @@ class ServiceRestoreIT {
                 orders.run("backup", "--to", folder.resolve("orders")).succeeds();
             }
             leaveOnlyLaterSnapshots(service, orders);
-            restore(orders, "orders");
+            try (OutputReader gateway = new OutputReader(service.setup(), From.START)) {
+                Run.until("the gateway has all six", () -> gateway.poll(_ -> {}) == 0 && gateway.lastLogged() == 6);
+                restore(orders, "orders");
+                awaitLoss(gateway);
+                try (OutputReader resumed =
+                        new OutputReader(service.setup(), gateway.bookmark().orElseThrow())) {
+                    awaitLoss(resumed);
+                }
+            }
             restoreSnapshots("results");
             long last = orders.publish(TRADER, "d\n");
 
@@ -161,9 +171,16 @@ class ServiceRestoreIT {
                         .withThrowableThat()
                         .withMessageContainingAll("outputs from number 4 ", "keepOutputsOfLostInputs(" + history);
             }
+            List<Long> early = new CopyOnWriteArrayList<>();
+            service.handOutputsTo(outputs -> {
+                while (outputs.next()) {
+                    early.add(outputs.number());
+                }
+            });
             try (ServiceRunner _ = service.keepOutputsOfLostInputs(history).start(Appending::new)) {
                 assertThat(outputsThrough("abcd", results, From.START))
                         .containsExactly("a", "ab", "abc", "abcx", "abcxy", "abcxyz", "abcd");
+                assertThat(early).containsExactly(7L);
                 awaitSnapshotAfter(last);
             }
 
@@ -187,6 +204,12 @@ class ServiceRestoreIT {
             long later = first;
             Run.until("the earlier ones are gone", () -> positions().allMatch(position -> position > later));
         }
+    }
+
+    /** The outputs' own cluster has lost nothing. */
+    private static void awaitLoss(OutputReader gateway) {
+        assertThatThrownBy(() -> Run.until("the gateway is told", () -> gateway.poll(_ -> {}) < 0))
+                .isInstanceOf(OutputsLostException.class);
     }
 
     private void awaitSnapshotAfter(long input) {
