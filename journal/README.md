@@ -145,6 +145,8 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Events in the stream: gateways that go, and time](events-in-the-stream.md)
 - [The service library](the-service-library.md)
 - [A service after a restore](restoring-a-service.md)
+- [An answer after one commit](answering-after-one-commit.md)
+- [The test kit](the-test-kit.md)
 - [The FIX gateway](fix-gateway.md)
 - [What ends a FIX session's orders, and what a reset may discard](what-ends-a-fix-order.md)
 - [One thread for a FIX session](one-thread-for-a-fix-session.md)

@@ -1,0 +1,73 @@
+# An answer after one commit
+
+## The problem
+
+A venue quotes the time from an order to its result. Through the log that takes two commits, the order's and the result's: 1.5 to 1.6 ms, where the acknowledgment takes 0.73 to 0.80. Aeron Cluster and TigerBeetle need one.
+An output follows from committed inputs, so every sound copy of a service makes the same one, and a gateway could use it at once.
+
+**The limit** is the acknowledgment's own time. A copy reads an order when the gateway is told of it, and the handler and two hand-offs between threads add microseconds.
+
+## The design
+
+A promoted copy calls a handler with its new outputs. `OutputReader`, in a module of its own, merges those with the log by number on the gateway's thread.
+
+| question | chosen | the other way, which was not built |
+|---|---|---|
+| Who merges? | The gateway, with a subscriber of its own. It goes on from the log when its copy stops or is replaced. | The copy, which already reads the log. That saves a pass over the stream. But a slow gateway would stall the engine, and a snapshot that is later than the gateway's place needs a second reader anyway. |
+| What if the gateway is slow? | Outputs that do not fit its ring are dropped, as the log will have them. | Back-pressure would let a gateway delay every other reader's results. |
+| When may a copy begin? | Once it has agreed with all that the stream had when its twin opened. | At once. A faulty copy would then hand over what the log already contradicts. After `keepOutputsOfLostInputs` even a sound one would use wrong numbers, as it has yet to count the outputs of the lost inputs. |
+| How is an output compared after a restart? | The bookmark has a checksum of those that were not yet logged. It is a sum of one term each, so both ends of the queue can move. | Saving their bytes makes a bookmark of megabytes. Saving only a number never reports a wrong answer that came just before a crash. |
+| Which history names it? | Both clusters'. The reader watches the inputs' with a subscriber that is sent no message. | Only the outputs'. A loss of inputs alone also gives unlogged numbers new bytes, and the copy that could say so has stopped. |
+| How are a mismatch and a loss reported? | As exceptions, again at every poll and after a resume. | A callback with an empty default would hide a wrong answer. |
+| How many outputs cross at once? | A poll's, or 1 KiB, or what a tick of the coarse clock brings. | One at a time costs a fence for each, to wake the gateway. |
+
+## Figures
+
+`kestrel bench --service-copies 1 --subscribers 1 --warmup 6s --seconds 3`, with 400 gateways and three nodes on one 32-core virtual machine (AMD EPYC, no AVX-512). Its disk was slower in the rounds at 500k and 1M, which are from another sitting. Cells are p50 / p99 in µs.
+The early result is timed on the thread that sent the order, as the acknowledgment is. That takes one more hand-off than a real gateway needs.
+
+| orders a second, on disk | acknowledgment | early result | result in the log | early over acknowledgment |
+|---|--:|--:|--:|--:|
+| 100k, with both trials below | 734 / 1,437 | 727 / 1,398 | 1,490 / 2,484 | 0.99 / 0.97 |
+| | 798 / 1,605 | 790 / 1,556 | 1,640 / 2,664 | 0.99 / 0.97 |
+| | 750 / 1,450 | 740 / 1,420 | 1,550 / 2,501 | 0.99 / 0.98 |
+| 500k | 2,286 / 9,486 † | 2,597 / 10,396 | 5,218 / 17,105 | 1.14 / 1.10 |
+| | 874 / 4,264 | 908 / 4,821 | 1,764 / 8,040 | 1.04 / 1.13 |
+| | 924 / 3,246 | 959 / 3,521 | 1,888 / 5,837 | 1.04 / 1.08 |
+| 1M | 3,201 / 16,876 † | 4,203 / 22,725 | 8,069 / 39,027 | 1.31 / 1.35 |
+| | 1,514 / 6,021 | 1,862 / 7,336 | 3,779 / 12,599 | 1.23 / 1.22 |
+| | 1,244 / 4,198 | 1,332 / 4,452 | 2,697 / 8,299 | 1.07 / 1.06 |
+| 2M, with both trials | 1,709 to 2,314 / 7,131 to 9,576 | 2.5 to 2.9 s | the same | missed |
+
+† The host kept the machine's processors waiting for 42 s in that round. The aim of 1.15 holds up to 500k, and at 1M in one run of three.
+
+## What stands in the way at the peak
+
+**One thread cannot log 2M outputs a second with room to spare.** The copy was 0.05 to 5.8 s behind in all twelve runs at 2M, on disk and on tmpfs, and 8 s behind with two results for an order. No result was lost or wrong.
+We had guessed that the hand-over would decide this, and it is 6.5% of the thread. A profile at 2M, where the thread was 97% busy, so at about 490 ns an order:
+
+| the copy's thread | share |
+|---|--:|
+| reading the inputs, and the service's handler | 33% |
+| handing outputs over | 6.5% |
+| offering them to the twin, of which 5.5% reads the clock | 17% |
+| sending them, and taking the answers | 18% |
+| reading the stream again for its outputs, and comparing | 22% |
+
+More copies do not help, as each does all of that. The engine's own part is about 190 ns, so the next step is a second thread for the last three rows.
+That thread would be 57% busy at 2M results, and full at 3.5M. So 4M also needs a cheaper offer: a run of outputs as one request, with one answer.
+
+Two small changes were tried, and reverted, as neither left the range of the runs without it.
+
+| commit | early over acknowledgment at 1M | the early result's p50 at 2M on tmpfs |
+|---|---|---|
+| neither | 1.07 to 1.31 / 1.06 to 1.35 | 0.7 to 5.8 s |
+| "Compare a logged output in place when the copy has worked it out" | 1.13 to 1.17 / 1.14 to 1.20 | 0.05 to 2.4 s |
+| that, and "Let inputs go before publishing in a copy that hands outputs over" | 1.09 to 1.18 / 1.08 to 1.20 | 0.13 to 2.6 s |
+
+## Checks
+
+`EarlyOutputTest` kills and pauses the gateway, its copy, another copy and nodes in the simulator, and scripts a mismatch, a loss and an overdue log. Chaos has a gateway beside each copy, which resumes from its own record after each kill.
+A run of 40 s had 35,644 outputs taken early and 10,128 from the log, each once. `ServiceRestoreIT` covers a loss in the inputs' cluster alone.
+
+Four checks were removed together, to see that tests miss them: the bookmark's checksum, the wait before a copy begins, the comparison of histories, and the wait at a gap. The test that is meant for each failed.
