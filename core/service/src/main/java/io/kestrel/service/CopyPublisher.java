@@ -30,7 +30,7 @@ final class CopyPublisher implements AutoCloseable {
     }
 
     /** @param timerNs the time of the service's first timer, or {@link Timers#NONE} */
-    int poll(Subscriber inputs, Subscriber outputs, long timerNs, int maxOffers) {
+    int poll(Subscriber inputs, Subscriber outputs, long timerNs) {
         // A copy that replays the past would otherwise ask for times that the stream has long had.
         boolean wantsTime = timerNs != Timers.NONE
                 && inputs.isLocated()
@@ -42,7 +42,7 @@ final class CopyPublisher implements AutoCloseable {
             long aheadBytes = timeRequester == twin && inputs.isLocated() ? inputs.position() - outputs.position() : 0;
             long lagBytes = Math.max(outputs.lagBytes(), aheadBytes);
             long end = outputGate.admit(matcher.computed.tail(), outputs.position(), lagBytes);
-            work += matcher.offer(twin.publisher, end, maxOffers);
+            work += matcher.offer(twin.publisher, end);
         }
         return work + twin.poll() + (timeRequester == twin ? 0 : timeRequester.poll());
     }

@@ -106,8 +106,8 @@ final class OutputMatcher implements Subscriber.Handler {
         }
     }
 
-    /** Offers at most so many of the computed outputs before that address, and returns how many the twin accepted. */
-    int offer(Publisher twin, long end, int most) {
+    /** Offers the computed outputs before that address, and returns how many the twin accepted. */
+    int offer(Publisher twin, long end) {
         twin.confirmThrough(matched);
         if (nextOfferSeq <= matched) {
             nextOfferSeq = matched + 1;
@@ -115,7 +115,6 @@ final class OutputMatcher implements Subscriber.Handler {
         }
         int count = 0;
         while (nextOffer < end
-                && count < most
                 && nextOfferSeq > twin.lastSequenced()
                 && twin.offer(
                                 nextOfferSeq,

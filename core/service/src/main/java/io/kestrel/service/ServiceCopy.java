@@ -39,9 +39,6 @@ public final class ServiceCopy implements Worker, AutoCloseable {
      */
     private static final long SLOW_HANDLER_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A gateway waits for the next early output and not for the log, so such a copy looks for inputs this often while it publishes. */
-    private static final int OFFERS_BETWEEN_INPUTS = 64;
-
     /** A cluster, and the means to reach it. */
     public record Access(Host host, Cluster cluster, Key key) {
         Subscriber subscribe(Network network, From from, Filter filter) {
@@ -312,7 +309,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         if (cannotPublish.needsAlert(publisher.isStuck(inputs, wantsInputs(), outputs))) {
             alerts.accept("Service " + setup.client + " cannot publish: " + publisher.whyStuck() + ".");
         }
-        return publisher.poll(inputs, outputs, dispatcher.timers.firstNs(), earlyHandler == null ? Integer.MAX_VALUE : OFFERS_BETWEEN_INPUTS);
+        return publisher.poll(inputs, outputs, dispatcher.timers.firstNs());
     }
 
     /** Nothing is handed over while the stream has an output that this copy has yet to compare. */
