@@ -58,11 +58,6 @@ final class OutputMatcher implements Subscriber.Handler {
             throw outputsAreGone(message.seq() - 1);
         }
         lastObserved = message.seq();
-        if (observed.isEmpty() && !computed.isEmpty() && computed.startsLike(message)) {
-            computed.removeFirst();
-            matched++;
-            return;
-        }
         long entry = observed.add(message.topic(), message.position(), message.length());
         message.buffer()
                 .getBytes(message.offset(), observed.buffer.byteArray(), observed.offset(entry), message.length());

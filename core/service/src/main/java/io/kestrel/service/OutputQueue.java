@@ -1,6 +1,5 @@
 package io.kestrel.service;
 
-import io.kestrel.client.Message;
 import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.agrona.ExpandableArrayBuffer;
@@ -105,21 +104,6 @@ final class OutputQueue {
                         other.buffer.byteArray(),
                         otherFrom,
                         otherFrom + other.length(other.head));
-    }
-
-    /** Whether the first entry has that message's topic and bytes. */
-    boolean startsLike(Message message) {
-        int length = message.length();
-        if (topic(head) != message.topic() || length(head) != length) {
-            return false;
-        }
-        // The words overlap at the end, and the trailer makes sure that there is one.
-        int last = length - Long.BYTES;
-        long difference = trailer(head) ^ message.buffer().getLong(message.offset() + last);
-        for (int i = 0, own = offset(head), other = message.offset(); i < last; i += Long.BYTES) {
-            difference |= buffer.getLong(own + i) ^ message.buffer().getLong(other + i);
-        }
-        return difference == 0;
     }
 
     private int index(long entry) {
