@@ -3,9 +3,10 @@ package io.kestrel.server.replication;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides whether a follower needs its {@link SecondReceiver}, which costs a core and a hand-off. It does once the consensus thread has
- * taken in a whole window without ever catching up with its socket. The rate meanwhile is what that thread can do alone, so the
- * second receiver is let go when the stream has less than half of it. That includes a second receiver that the leader cannot reach.
+ * Decides whether a follower needs its {@link SecondReceiver}, which costs a core and a hand-off. It does once the consensus thread
+ * has taken in a whole window without ever catching up with its socket. The rate meanwhile is what that thread can do alone, so it
+ * goes on alone when the stream has less than half of that, as it has if the leader cannot reach the second receiver. The thread
+ * may only have been cold or without a core, so it also tries again alone every few seconds.
  */
 final class InflowLoad {
     /** So much takes a thread some tens of microseconds. One that keeps up often finds less. */
@@ -15,12 +16,14 @@ final class InflowLoad {
     private static final int BACKLOGGED_CYCLES = 4;
 
     private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long TRY_ALONE_AFTER_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final int windowBytes;
     private final int backlogBytes;
 
     private boolean needsHelp;
     private double aloneBytesPerNs;
+    private long changedNs;
     private long sampleStartNs;
     private long sampleBytes;
     private int sampleCycles;
@@ -47,10 +50,11 @@ final class InflowLoad {
         }
         double bytesPerNs = (double) sampleBytes / Math.max(1, nowNs - sampleStartNs);
         startSample(nowNs);
-        if (needsHelp && bytesPerNs >= aloneBytesPerNs / 2) {
+        if (needsHelp && bytesPerNs >= aloneBytesPerNs / 2 && nowNs - changedNs < TRY_ALONE_AFTER_NS) {
             return false;
         }
         aloneBytesPerNs = bytesPerNs;
+        changedNs = nowNs;
         needsHelp = !needsHelp;
         return true;
     }
