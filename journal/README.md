@@ -232,6 +232,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Closing on the floor: where the microseconds went](closing-on-the-floor.md)
 - [The disk's tail, fresh files, and 5M for a minute](the-disks-tail.md)
 - [Raising the rate, thread by thread](raising-the-rate.md)
+- [Passes over a byte: what is worth removing](passes-over-a-byte.md)
 - [Performance, build by build](performance-history.md)
 - [Timing a sample of messages at each stage](stage-timing.md)
 - [Capacity of the read side, build by build](capacity-history.md)
