@@ -22,10 +22,13 @@ import org.agrona.concurrent.NanoClock;
  * handler, and its position is then exact. So members move between readers with no gap or repeat.
  */
 final class GroupReader implements Subscriber.Handler {
-    /** A member is slow if it is caught in its handler at so many of {@link #TICKS_PER_WINDOW} ticks while the reader loses ground. */
+    /** A member is slow if it is caught in its handler at so many of {@link #TICKS_PER_WINDOW} ticks while a live reader loses ground or a replay crawls. */
     private static final int STRIKES = 4;
 
     private static final int TICKS_PER_WINDOW = 16;
+    /** A replay crawls if its handlers take a tick for less. With a tick of 4 ms, that is about the stream's peak. */
+    private static final int REPLAY_BYTES_PER_TICK = 1 << 20;
+
     private static final GroupMember[] NOBODY = {};
 
     /** Ends a poll early. A subscriber goes on with the next message. */
@@ -50,6 +53,9 @@ final class GroupReader implements Subscriber.Handler {
     private final Consumer<GroupMember> onLeft;
     private final NanoClock tick;
     private final long harmfulLagNs;
+    /** A fast stream may leave memory well before it is stale. */
+    private final long harmfulLagBytes;
+
     private final Block block = new Block();
     /** Blocks are judged by their oldest messages, which the subscriber's own tracker has passed. */
     private final StalenessTracker blockBacklog;
@@ -73,7 +79,8 @@ final class GroupReader implements Subscriber.Handler {
     private long seenTick;
     private boolean hasTicked;
     private int ticks;
-    private long lagAtLastTick;
+    private long lagAtTickNs;
+    private long passedAtTick;
 
     /** @param onLeft takes each member that has failed, or must go to another reader */
     GroupReader(
@@ -81,13 +88,14 @@ final class GroupReader implements Subscriber.Handler {
             From from,
             Turns turns,
             NanoClock tick,
-            long harmfulLagNs,
+            Cluster cluster,
             Consumer<GroupMember> onLeft) {
         this.subscriber = subscriber;
         this.awaitsTime = from.kind() == From.Kind.TIME;
         this.turns = turns;
         this.tick = tick;
-        this.harmfulLagNs = harmfulLagNs;
+        this.harmfulLagNs = SubscriberGroup.harmfulLagNs(cluster);
+        this.harmfulLagBytes = cluster.settings().segmentBytes() / 2;
         this.onLeft = onLeft;
         this.blockBacklog = subscriber.backlog().downstream();
         subscriber.cursor().tellRunsTo(this::onRun);
@@ -444,10 +452,13 @@ final class GroupReader implements Subscriber.Handler {
         if (++ticks % TICKS_PER_WINDOW == 0) {
             Arrays.stream(bySlot).filter(Objects::nonNull).forEach(each -> each.strikes = 0);
         }
-        long lag = subscriber.isLive() ? subscriber.lagNs() : subscriber.lagBytes();
-        boolean losesGround = lag > lagAtLastTick && (!subscriber.isLive() || lag > harmfulLagNs);
-        lagAtLastTick = lag;
-        if (losesGround && ++member.strikes >= STRIKES) {
+        long lagNs = subscriber.lagNs();
+        boolean isHarmful = subscriber.isLive()
+                ? lagNs > lagAtTickNs && (lagNs > harmfulLagNs || subscriber.lagBytes() > harmfulLagBytes)
+                : passed - passedAtTick < REPLAY_BYTES_PER_TICK && admitted + waiting.size() > 1;
+        lagAtTickNs = lagNs;
+        passedAtTick = passed;
+        if (isHarmful && ++member.strikes >= STRIKES) {
             member.strikes = 0;
             member.stepAside();
         }

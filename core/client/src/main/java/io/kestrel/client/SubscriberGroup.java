@@ -288,7 +288,7 @@ public final class SubscriberGroup implements AutoCloseable {
             subscriber.expect(first.resumedFrom);
         }
 
-        GroupReader reader = new GroupReader(subscriber, from, turns, tick, harmfulLagNs, this::onLeft);
+        GroupReader reader = new GroupReader(subscriber, from, turns, tick, cluster, this::onLeft);
         reader.isAside = first.isAside;
         reader.sinceNs = host.clock().nanoTime();
         members.forEach(reader::add);

@@ -15,6 +15,7 @@ import io.kestrel.client.subscribe.LostException;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import java.util.ArrayList;
@@ -79,8 +80,11 @@ class GroupAfterLossTest extends LossScenario {
                 .containsExactlyElementsOf(writer.acknowledged.tailMap(first).keySet());
     }
 
+    /** Behind a thin link, so that a replay can be caught under way. */
     private void open(boolean hasMemory) {
-        Program program = (hasMemory ? cluster.relayHost : cluster.outside).start("group");
+        Machine host = hasMemory ? cluster.relayHost : cluster.outside;
+        cluster.sites.forEach(site -> cluster.fabric.throttle(site.host, host, 300_000, 64_000));
+        Program program = host.start("group");
         group = new SubscriberGroup(
                 program.host(),
                 program.host().networks().get(),
@@ -101,8 +105,7 @@ class GroupAfterLossTest extends LossScenario {
         }
     }
 
-    /** It takes a moment for each message, so that a replay can be caught under way. */
-    private class Member implements GroupMember.Handler {
+    private static class Member implements GroupMember.Handler {
         final List<Long> positions = new ArrayList<>();
         GroupMember member;
         RuntimeException failure;
@@ -114,7 +117,6 @@ class GroupAfterLossTest extends LossScenario {
         @Override
         public void onMessage(Message message) {
             positions.add(message.position());
-            cluster.world.runFor(MS / 2);
         }
 
         @Override
@@ -123,7 +125,7 @@ class GroupAfterLossTest extends LossScenario {
         }
     }
 
-    private final class BlockMember extends Member implements GroupMember.BlockHandler {
+    private static final class BlockMember extends Member implements GroupMember.BlockHandler {
         @Override
         public void onBlock(Block block) {
             block.forEach(this);

@@ -263,17 +263,32 @@ class GroupTest {
         rig.hosts.forEach(node -> rig.fabric.cut(node, remote));
         rig.tap(datagram -> {
             if (Address.ip(datagram.to()) == Address.ip(firstSocket)) {
-                rig.fabric.deliver(datagram, datagram.to() == firstSocket ? MS / 20 : 2 * MS);
+                rig.fabric.deliver(datagram, datagram.to() == firstSocket ? MS / 20 : 3 * MS);
             }
         });
 
         Member second = join(From.LIVE, Filter.ALL);
         pollUntil("they share one reader", () -> !second.numbers.isEmpty() && group.readers() == 1);
-        assertThat(offered).as("the stream has not paused").isLessThan(4000);
+        assertThat(offered).as("no more than a round of tidying has passed").isLessThan(1600);
         readAll(4000);
 
         assertThat(first.numbers).isEqualTo(numbers(1, 4000));
         assertThat(second.numbers).isEqualTo(numbers(second.numbers.getFirst(), 4000));
+    }
+
+    @Test
+    void slowMemberDoesNotHoldUpTheReplayThatItShares() {
+        publish(1000);
+        open(Via.UDP);
+        Member slow = join(From.START, Filter.ALL);
+        Member quick = join(From.START, Filter.ALL);
+        slow.onNumber = _ -> rig.world.runFor(5 * MS);
+
+        pollUntil("one has all", () -> quick.numbers.size() == 1000);
+        assertThat(slow.numbers).hasSizeLessThan(500);
+        readAll(1000);
+
+        assertThat(List.of(slow.numbers, quick.numbers)).containsOnly(numbers(1, 1000));
     }
 
     @Test
