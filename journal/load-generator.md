@@ -42,3 +42,20 @@ One thread with one socket and 50 gateways, an eighth of 11M msg/s, was saturate
 15% in the heap of due times, and no more than 5% anywhere else. A tournament tree, `DueTimes`, now takes the heap's place. On one core, choosing a gateway and
 drawing its next arrival fell from 71 to 40 ns with 50 gateways, and from 101 to 57 with 400. One pair of whole runs on a busy host came out the other way, by about 13%.
 A run at 11M therefore needs ten sockets or more, and even then the busiest gateway's 1.7M is beyond what one thread has shown.
+
+## 12M a second from 8 sockets can be offered
+
+A run that the cluster could not hold had shown the loaders at 800 ns a message. That figure was wrong for this question: a loader spins, so its time says little until it is saturated, and once it is behind its batches grow and each message gets cheaper.
+These runs offered one thread more than it could take, with every answer checked, on an idle AMD EPYC of family 25.
+
+| | messages a second | ns each |
+|---|--:|--:|
+| one socket, 50 gateways, 120 bytes | 2.14M | 470 |
+| one socket, one gateway, 120 bytes | 2.87M | 350 |
+| 12M offered from 8 sockets and 400 gateways, 16 bytes, so that the cluster held it | 12.0M; the generator was late by 10 µs at the median, and 80 at the p99 | |
+
+At 12M each of eight threads needs 1.5M, and the busiest gateway alone 1.83M. So there is room of over 40%.
+A profile of a saturated thread had 38% in the bench's own code, 16% in the kernel, 10% in the cipher, 7% in the clock that the library reads for each offer's deadline, and the rest in the library.
+The tree of due times now carries each winner's slot, where it had walked down again to find it. That walk was 4% of the profile. The change was not timed by itself.
+
+**Rejected:** offering all of one gateway's due messages in a run. That would spare the tree, but would hand the leader runs of one client, which are cheaper for it than the traffic that was asked for.
