@@ -10,11 +10,25 @@ import java.util.stream.Stream;
 public final class Ranges {
     public static final Ranges NONE = new Ranges(new long[0]);
 
+    private static final int SIEVE_BITS = 1024;
+
     /** The first and last number of each range. The ranges are in order, and no two touch. */
     private final long[] bounds;
 
+    /** A Bloom filter whose one hash is a number's low bits. It spares the search for most numbers that a small set lacks, and passes all for a large set. */
+    private final long[] sieve = new long[SIEVE_BITS / Long.SIZE];
+
     private Ranges(long[] bounds) {
         this.bounds = bounds;
+        long room = SIEVE_BITS;
+        for (int range = 0; range < count() && room > 0; range++) {
+            for (long step = last(range) - first(range); step >= 0 && room > 0; step--, room--) {
+                sieve[wordOf(first(range) + step)] |= 1L << first(range) + step;
+            }
+        }
+        if (room == 0) {
+            Arrays.fill(sieve, -1);
+        }
     }
 
     /** Takes the first and last number of each range in turn. The ranges may overlap, and come in any order. */
@@ -77,12 +91,16 @@ public final class Ranges {
     }
 
     public boolean contains(long number) {
-        return containsRange(number, number);
+        return (sieve[wordOf(number)] & 1L << number) != 0 && containsRange(number, number);
     }
 
     public boolean containsAll(Ranges other) {
         return IntStream.range(0, other.count())
                 .allMatch(range -> containsRange(other.first(range), other.last(range)));
+    }
+
+    private static int wordOf(long number) {
+        return ((int) number & SIEVE_BITS - 1) / Long.SIZE;
     }
 
     private boolean containsRange(long first, long last) {
