@@ -53,7 +53,9 @@ public final class Bench {
                 new Bench(new Rig(plan, cluster, key), null, progress).run();
             case Plan.Own own -> {
                 try (LocalCluster local = new LocalCluster(
-                        own, SampledMessages.spacingBytes(plan.load().traffic()))) {
+                        own,
+                        plan.audience().housing(),
+                        SampledMessages.spacingBytes(plan.load().traffic()))) {
                     Key key =
                             local.start(plan.has(Fault.Kind.ISOLATE_LEADER) || plan.has(Fault.Kind.SLOW_FOLLOWER_DISK));
                     progress.accept("started " + local.clusterFile() + "; the nodes' pids are "

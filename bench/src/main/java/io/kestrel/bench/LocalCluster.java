@@ -29,6 +29,7 @@ final class LocalCluster implements AutoCloseable {
     private static final long DISK_BUDGET_BYTES = 2L << 30;
 
     private final Plan.Own wanted;
+    private final Plan.Housing readers;
     private final long traceSpacingBytes;
     private final Thread shutdownHook = new Thread(this::remove, "bench-cleanup");
     private final List<Program> relays = new ArrayList<>();
@@ -41,9 +42,10 @@ final class LocalCluster implements AutoCloseable {
     private Site site;
     private IsolationSwitch isolation;
 
-    LocalCluster(Plan.Own wanted, long traceSpacingBytes) {
+    LocalCluster(Plan.Own wanted, Plan.Housing readers, long traceSpacingBytes) {
         this.traceSpacingBytes = traceSpacingBytes;
         this.wanted = wanted;
+        this.readers = readers;
         this.nodes = new Program[wanted.nodes()];
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
@@ -58,8 +60,9 @@ final class LocalCluster implements AutoCloseable {
         Path logs = wanted.logs() == null ? folder : Files.createDirectories(wanted.logs());
         site = new Site(folder, logs, nodes.length, wanted.relays().count(), settings(withIsolationSwitch));
         site.format(this::data);
-        if (wanted.nodeCores() > 0) {
-            cores.slice(nodes.length * wanted.nodeCores(), cores.count()).holdThisProcess();
+        if (wanted.nodeCores() > 0 || readers.reservedCores() > 0) {
+            cores.slice(nodes.length * wanted.nodeCores(), cores.count() - readers.reservedCores())
+                    .holdThisProcess();
         }
         IntStream.range(0, nodes.length).forEach(this::restart);
         IntStream.range(0, wanted.relays().count()).forEach(relay -> relays.add(launchRelay(relay)));
@@ -106,9 +109,13 @@ final class LocalCluster implements AutoCloseable {
                 : cores.slice(node * each, (node + 1) * each).starting(start);
     }
 
-    /** Starts a verb against this cluster. The process ends with it at the latest. */
-    synchronized Program launch(String name, String verb, Object... flags) {
-        return site.launch(name, verb, flags);
+    /** Starts that process of subscribers, which ends with this cluster at the latest. The witnesses have the highest numbers, and no cores of their own. */
+    synchronized Program launchReaders(int process, Path briefing) {
+        Supplier<Program> start = () -> site.launch("readers-" + process, ReaderProcess.VERB, briefing);
+        int end = cores.count() - process * readers.coresEach();
+        return readers.coresEach() == 0 || process >= readers.processes()
+                ? start.get()
+                : cores.slice(end - readers.coresEach(), end).starting(start);
     }
 
     synchronized void restartRelay(int relay) {

@@ -118,7 +118,7 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
     /** Who reads the stream, and from where. */
     public record Audience(int subscribers, Via via, Sources sources, Interests interests, Housing housing) {
         public Audience(int subscribers, Via via, Sources sources) {
-            this(subscribers, via, sources, new Interests(subscribers, 0, false), new Housing(0, 0, 0));
+            this(subscribers, via, sources, new Interests(subscribers, 0, false), new Housing(0, 0, 0, 0));
         }
 
         /** With the witnesses. */
@@ -137,9 +137,14 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
     /**
      * @param groups how many groups the subscribers form, each with a thread; 0 if each subscriber reads for itself
      * @param processes over how many processes they are spread; 0 to keep them in the run's own
+     * @param coresEach how many cores each of those processes has to itself; 0 if they share all
      * @param witnesses how many further subscribers read every message, each alone in a process
      */
-    public record Housing(int groups, int processes, int witnesses) {}
+    public record Housing(int groups, int processes, int coresEach, int witnesses) {
+        int reservedCores() {
+            return processes * coresEach;
+        }
+    }
 
     /** The times by which latencies are filed. The fault's is 0 if there is none. */
     record Period(long warmupNs, long durationNs, long firstFaultNs) implements Serializable {}
@@ -254,6 +259,14 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
         require(
                 housing.witnesses() + housing.processes() == 0 || target instanceof Own,
                 "Processes of subscribers need a cluster that bench has started; leave out --cluster.");
+        int free = Runtime.getRuntime().availableProcessors()
+                - (target instanceof Own own ? own.nodes() * own.nodeCores() : 0);
+        require(
+                housing.coresEach() == 0
+                        || (housing.coresEach() > 0
+                                && housing.processes() > 0
+                                && (long) housing.processes() * housing.coresEach() < free),
+                "--subscriber-cores needs --subscriber-processes, and must leave a core for the rest; give fewer.");
     }
 
     private static void require(boolean condition, String complaint) {

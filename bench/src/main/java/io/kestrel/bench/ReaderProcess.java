@@ -28,10 +28,9 @@ public final class ReaderProcess {
     private final Path briefingFile;
 
     ReaderProcess(LocalCluster local, int number, Briefing briefing) throws IOException {
-        String name = "readers-" + number;
-        this.briefingFile = local.clusterFile().resolveSibling(name + ".briefing");
+        this.briefingFile = local.clusterFile().resolveSibling("readers-" + number + ".briefing");
         write(briefingFile, briefing);
-        this.program = local.launch(name, VERB, briefingFile);
+        this.program = local.launchReaders(number, briefingFile);
     }
 
     /** The body of that process. */

@@ -50,6 +50,13 @@ final class BenchAudience {
     int processes;
 
     @Option(
+            names = "--subscriber-cores",
+            paramLabel = "N",
+            description =
+                    "Give each of those processes N cores of its own, as if it had a host. Default: all share all.")
+    int cores;
+
+    @Option(
             names = "--witnesses",
             paramLabel = "N",
             description = "N more subscribers read every message, each in a process of its own.")
@@ -78,6 +85,6 @@ final class BenchAudience {
                 sources,
                 new Plan.Interests(
                         Objects.requireNonNullElse(wholeStream, topicsEach > 0 ? 0 : subscribers), topicsEach, blocks),
-                new Plan.Housing(Objects.requireNonNullElse(groups, usualGroups), processes, witnesses));
+                new Plan.Housing(Objects.requireNonNullElse(groups, usualGroups), processes, cores, witnesses));
     }
 }
