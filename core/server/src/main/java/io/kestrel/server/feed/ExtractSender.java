@@ -74,6 +74,7 @@ final class ExtractSender {
     /** For the next {@link #send} or {@link #repair}, whose datagrams hold no more than {@code maxBytes} each. */
     void readFrom(StrideIndex source, boolean comesFromArchive, int maxBytes) {
         index = source;
+        index.mark(feed.indexes.readers, reader);
         isFromArchive = comesFromArchive;
         wire.begin(extract);
         datagramRoomBytes = Math.min(wire.roomWithin(session.datagramBytes()), Math.max(maxBytes, LEAST_ROOM_BYTES));

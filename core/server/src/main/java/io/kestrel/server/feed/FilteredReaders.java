@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import org.agrona.collections.Long2LongHashMap;
 import io.kestrel.log.Filter;
 import io.kestrel.log.FilterTable;
 import io.kestrel.log.Frame;
@@ -16,6 +17,7 @@ final class FilteredReaders {
     private final FilterTable messages = new FilterTable();
     private final FilterTable events = new FilterTable();
     private final BitSet numbers = new BitSet();
+    private final Long2LongHashMap joinsByReader = new Long2LongHashMap(-1);
     private FilterTable matchedIn = messages;
     private long joins;
 
@@ -23,7 +25,7 @@ final class FilteredReaders {
     int add(Filter filter, Grant grant) {
         int reader = numbers.nextClearBit(0);
         numbers.set(reader);
-        joins++;
+        joinsByReader.put(reader, ++joins);
         Filter readable = grant.readable();
         Filter wantedEvents = readable.passesAllMessages()
                 ? readable
@@ -42,6 +44,11 @@ final class FilteredReaders {
     /** How many readers have ever been added. */
     long joins() {
         return joins;
+    }
+
+    /** What {@link #joins} became when that reader was added. */
+    long joinOf(int reader) {
+        return joinsByReader.get(reader);
     }
 
     /** Every reader's number is less than this. */

@@ -93,9 +93,9 @@ final class StrideIndex {
         }
     }
 
-    /** Marks the new entries for those readers; or all entries again, if a reader has joined since the last time. */
-    void mark(FilteredReaders audience) {
-        if (markedJoins != audience.joins()) {
+    /** Marks the new entries for those readers; or all entries again, if the one who asks has joined since they were marked. */
+    void mark(FilteredReaders audience, int asking) {
+        if (markedEntries == 0 || markedJoins < audience.joinOf(asking)) {
             markedJoins = audience.joins();
             readers = audience.numbers();
             markedEntries = 0;
@@ -108,7 +108,9 @@ final class StrideIndex {
             }
             for (int i = audience.match(bytes, frameOffset(markedEntries)) - 1; i >= 0; i--) {
                 int at = row + audience.matched(i) * Long.BYTES;
-                marks.putLong(at, marks.getLong(at) | 1L << markedEntries);
+                if (audience.matched(i) < readers) {
+                    marks.putLong(at, marks.getLong(at) | 1L << markedEntries);
+                }
             }
         }
     }

@@ -7,7 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
-/** A feed's least-recently-used cache of {@link StrideIndex}es. It takes no memory until a filtered reader comes. */
+/**
+ * A feed's least-recently-used cache of {@link StrideIndex}es. It takes no memory until a filtered reader comes.
+ *
+ * <p>A crowd that has fallen behind and drifted apart would index a stride for every turn, and never catch up. So an index is kept until
+ * every reader has had a look, and the others wait. The readers at one place thus move on together, and take along those whom they reach.
+ */
 final class StrideIndexes {
     private static final int MIN_CAPACITY = 8;
     /** Readers that have drifted apart would each index the stream for itself, so it keeps a stride for each reader, up to so many. */
@@ -21,12 +26,24 @@ final class StrideIndexes {
     private final TermBuffers terms;
     private long history;
     private long streamId;
+    /** How often readers have asked for an index. */
     private long uses;
 
     StrideIndexes(Memory memory, Geometry geometry, TermBuffers terms) {
         this.memory = memory;
         this.geometry = geometry;
         this.terms = terms;
+    }
+
+    /** Whether that position's stride has an index, or may be given one now. Live readers never wait. */
+    boolean hasRoomFor(long position) {
+        StrideIndex chosen = choose(geometry.strideStart(position));
+        uses++;
+        return chosen == null
+                || chosen.stride() == geometry.strideStart(position)
+                || readers.numbers() <= MAX_CAPACITY
+                || uses - chosen.usedAt > 2L * readers.numbers()
+                || terms.commit() - position <= 2L * geometry.strideBytes();
     }
 
     /** The index of that position's stride, as far as it is committed. Null if the stride has left memory, and is not all in the index. */
@@ -40,7 +57,6 @@ final class StrideIndexes {
             }
             index.extendTo(end);
         }
-        index.mark(readers);
         return index;
     }
 
@@ -52,7 +68,6 @@ final class StrideIndexes {
             index.bytes.putBytes(known, bytes, known, bytes.capacity() - known);
             index.extendTo(stride + bytes.capacity());
         }
-        index.mark(readers);
         return index;
     }
 
@@ -62,20 +77,28 @@ final class StrideIndexes {
             streamId = terms.streamId();
             indexes.forEach(index -> index.reset(-1));
         }
-        StrideIndex chosen = null;
-        for (int i = 0; i < indexes.size() && (chosen == null || chosen.stride() != stride); i++) {
-            StrideIndex index = indexes.get(i);
-            chosen = chosen == null || index.stride() == stride || index.usedAt < chosen.usedAt ? index : chosen;
-        }
-        int capacity = Math.clamp(readers.numbers(), MIN_CAPACITY, MAX_CAPACITY);
-        if (chosen == null || (chosen.stride() != stride && indexes.size() < capacity)) {
+        StrideIndex chosen = choose(stride);
+        if (chosen == null) {
             chosen = new StrideIndex(memory, geometry);
             indexes.add(chosen);
         }
         if (chosen.stride() != stride) {
             chosen.reset(stride);
         }
-        chosen.usedAt = ++uses;
+        chosen.usedAt = uses;
         return chosen;
+    }
+
+    /** That stride's index, or else the one to reuse for it; null if the cache may grow instead. */
+    private StrideIndex choose(long stride) {
+        StrideIndex oldest = null;
+        for (int i = 0; i < indexes.size(); i++) {
+            StrideIndex index = indexes.get(i);
+            if (index.stride() == stride) {
+                return index;
+            }
+            oldest = oldest == null || index.usedAt < oldest.usedAt ? index : oldest;
+        }
+        return indexes.size() < Math.clamp(readers.numbers(), MIN_CAPACITY, MAX_CAPACITY) ? null : oldest;
     }
 }

@@ -263,6 +263,9 @@ final class SupplySender implements SendWindow.Source {
 
     /** Null if that position's stride is not at hand. */
     private StrideIndex indexOf(long position) {
+        if (!feed.indexes.hasRoomFor(position)) {
+            return null;
+        }
         StrideIndex index = position < feed.terms.floor() ? null : feed.indexes.fromMemory(position);
         isFromArchive = index == null;
         StrideCache.Slot slot = isFromArchive && history == feed.terms.historyId() ? archived(position) : null;
