@@ -44,6 +44,8 @@ final class SubscriberSessions implements Acceptor.Sessions {
     private final int segmentBytes;
     private final Long2ObjectHashMap<SubscriberSession> byId = new Long2ObjectHashMap<>();
     private final List<SubscriberSession> inTurn = new ArrayList<>();
+    /** Those of them that are relays. */
+    private final List<SubscriberSession> relays = new ArrayList<>();
     /** By the index in {@link #inTurn}. */
     private final TurnSchedule schedule = new TurnSchedule();
     /** For each class: the last reader that sent, and whether any has been of that class since the last sweep. */
@@ -54,6 +56,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
     private volatile boolean isPrompt;
     private volatile long gatherNs;
     private boolean waitsForLink;
+    private int nextRelay;
     private int readers;
     private int readersOfMemory;
     private int readersBehind;
@@ -127,7 +130,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
     private int takeTurns(int index, long commit, long nowNs) {
         TrafficClass traffic = CLASSES[index];
         int allowedBytes = traffic == null ? Integer.MAX_VALUE : feed.link.available(traffic, nowNs);
-        int bytes = 0;
+        int bytes = serveRelaysFirst(traffic, allowedBytes / 2, commit, nowNs);
         boolean wantsMore = false;
         int first = lastTurns[index] + 1;
         for (int turns = 0, turn = schedule.firstOfRound(first, commit, horizonNs(allowedBytes, nowNs));
@@ -159,6 +162,25 @@ final class SubscriberSessions implements Acceptor.Sessions {
             feed.socket.flush();
             feed.link.onServed(traffic, bytes, wantsMore, nowNs);
             waitsForLink |= wantsMore;
+        }
+        return bytes;
+    }
+
+    /**
+     * In a crowd's round, a relay would get so little that it could not take that crowd over. So a few relays among many readers have
+     * as many turns again in each cycle. Returns how many bytes went.
+     */
+    private int serveRelaysFirst(TrafficClass traffic, int allowedBytes, long commit, long nowNs) {
+        int bytes = 0;
+        boolean areFew = !relays.isEmpty() && readers > PROMPT_READERS * relays.size();
+        for (int turns = 0, idle = 0; areFew && turns < TURNS_PER_CYCLE && idle < relays.size(); turns++) {
+            nextRelay = (nextRelay + 1) % relays.size();
+            SubscriberSession relay = relays.get(nextRelay);
+            int wholeBytes = (allowedBytes - bytes) / feed.supplyBytes * feed.supplyBytes;
+            boolean mayGo = wholeBytes > 0 && relay.trafficClass() == traffic;
+            int sent = mayGo ? relay.takeTurn(commit, gatherNs, wholeBytes, nowNs) : 0;
+            idle = sent > 0 ? 0 : idle + 1;
+            bytes += sent;
         }
         return bytes;
     }
@@ -243,6 +265,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
     void close(SubscriberSession subscriberSession) {
         byId.remove(subscriberSession.session.id());
         inTurn.remove(subscriberSession.index);
+        relays.remove(subscriberSession);
         for (int i = subscriberSession.index; i < inTurn.size(); i++) {
             inTurn.get(i).index = i;
         }
@@ -313,6 +336,9 @@ final class SubscriberSessions implements Acceptor.Sessions {
         byId.put(session.id(), subscriberSession);
         subscriberSession.index = inTurn.size();
         inTurn.add(subscriberSession);
+        if (session.grant().role() == Grant.Role.RELAY) {
+            relays.add(subscriberSession);
+        }
         schedule.add(subscriberSession.index);
         noteClassOf(subscriberSession);
         onChanged();
