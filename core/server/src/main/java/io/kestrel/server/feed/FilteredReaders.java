@@ -1,6 +1,5 @@
 package io.kestrel.server.feed;
 
-import org.agrona.collections.Long2LongHashMap;
 import io.kestrel.log.Filter;
 import io.kestrel.log.FilterTable;
 import io.kestrel.log.Frame;
@@ -8,6 +7,7 @@ import io.kestrel.log.Topic;
 import io.kestrel.transport.Grant;
 import java.util.BitSet;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Numbers a feed's filtered readers, and says which of them want a frame. Their keys must allow their filters. */
 final class FilteredReaders {
