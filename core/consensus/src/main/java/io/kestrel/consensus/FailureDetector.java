@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class FailureDetector {
     /** The shortest limit that is learned. It leaves room for a stall of the host that comes too seldom to be learned. */
-    private static final long MIN_LEARNED_NS = TimeUnit.MILLISECONDS.toNanos(15);
+    private static final long MIN_LEARNED_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** A longer timeout was chosen to sit out rare stalls, so a steady leader does not shorten it. */
     private static final long MAX_ADAPTIVE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(30);
