@@ -48,6 +48,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [A new leader's code must be compiled already](a-compiled-leader.md)
 - [Leaving a dead source in milliseconds](leaving-a-dead-source.md)
 - [Where the wait goes after an election](after-the-election.md)
+- [A fail-over at the peak, stage by stage](fail-over-by-stage.md)
 - [Who sends to the followers](replicator-threads.md)
 - [Jumbo frames that need no setting](jumbo-frames.md)
 - [A second receiver for a follower](a-second-receiver.md)

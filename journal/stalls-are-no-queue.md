@@ -55,4 +55,6 @@ granted a megabyte while the cluster was theirs, and their share then shrank twe
 
 Sparing every connection in a burst broke `SlowClusterTest`. A gateway that had been cut emptied its queue now and then, so its backlog never stood, and its credit grew until messages timed out. One that has been cut is now spared no more until its credit is whole.
 
+[Outages at the peak](fail-over-by-stage.md#outages) were timed on a disk that did not slow. The first run on a slowing disk was not repeated.
+
 **The price.** With syncs of 5 ms, a burst of 1 MiB from an idle gateway takes several commits, where it took one.

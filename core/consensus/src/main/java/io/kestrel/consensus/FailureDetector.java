@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Says how long the present leader may be silent before a follower takes it for dead. That is the election timeout, but less for a
  * leader that has lately been steady, and much less after a death notice. No promise of safety rests on it.
- * journal/death-notices.md and journal/learned-silence.md have the measurements.
+ * journal/death-notices.md, journal/learned-silence.md and journal/fail-over-by-stage.md have the measurements.
  */
 final class FailureDetector {
     /** The shortest limit that is learned. It leaves room for a stall of the host that comes too seldom to be learned. */
