@@ -84,6 +84,7 @@ class OperatorToolsIT {
                             "neighbours",
                             "addresses",
                             "cores",
+                            "memory",
                             "cipher",
                             "shared memory",
                             "free space",
