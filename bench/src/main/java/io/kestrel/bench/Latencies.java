@@ -123,6 +123,6 @@ final class Latencies implements Serializable {
     }
 
     static IntCountsHistogram coarse() {
-        return new IntCountsHistogram(512, 60_000_000_000L * 10, 2);
+        return new IntCountsHistogram(512, MAX_NS, 1);
     }
 }

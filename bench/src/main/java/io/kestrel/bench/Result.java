@@ -69,11 +69,6 @@ public final class Result {
                 .sorted(Comparator.comparingInt(each -> each.gateway))
                 .forEachOrdered(each -> each.writeTo(byGateway.addObject()));
         scorecard.conclude(rig, tally.unacknowledged(), complete);
-        ArrayNode slots = json.putArray("slots");
-        for (int i = 0; i < tally.latencies.measuredSlots(); i++) {
-            long t = i * Latencies.SLOT_NS - rig.clock().of(0), in = t % io.kestrel.log.T.SLICE;
-            if (io.kestrel.log.T.V.length == 1 || (in >= io.kestrel.log.T.SLICE / 4 && in + Latencies.SLOT_NS <= io.kestrel.log.T.SLICE)) slots.addArray().add(io.kestrel.log.T.at(t)).add(tally.latencies.slot(i).getValueAtPercentile(50) / 1000).add(tally.latencies.slot(i).getValueAtPercentile(99) / 1000);
-        }
         json.put("sketch", sketch().line());
     }
 

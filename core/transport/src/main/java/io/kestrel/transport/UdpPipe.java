@@ -226,7 +226,7 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     /** So much is sent without waiting for the pace. */
     private int runBytes() {
         long bytes = Math.min(
-                fullBytes * paceNs / (io.kestrel.log.T.run > 0 ? io.kestrel.log.T.run * 1000L : PACE_NS_PER_DATAGRAM), Math.min(out().capacity() / RUNS_PER_WINDOW, BURST_BYTES));
+                fullBytes * paceNs / PACE_NS_PER_DATAGRAM, Math.min(out().capacity() / RUNS_PER_WINDOW, BURST_BYTES));
         return (int) Math.max(fullBytes, bytes);
     }
 

@@ -30,7 +30,7 @@ final class CoalescingDelay {
     private long cycleStartNs;
     private boolean cycleWorked;
     private long busyNs;
-    private int exchanges, streak;
+    private int exchanges;
     private boolean hasEmptiedSocket;
     private double micros;
     /** Rises while the lane has no time to spare, and falls while it has. */
@@ -67,7 +67,6 @@ final class CoalescingDelay {
         double load = (double) busyNs / elapsedNs;
         overworkedNs = Math.clamp(overworkedNs + (load > SATURATED_LOAD ? elapsedNs : -elapsedNs), 0, 2 * SATURATED_NS);
         micros = Math.clamp((micros + OFFSET_US) * factor(load, elapsedNs) - OFFSET_US, 0, MAX_US);
-        micros = io.kestrel.log.T.fixed >= 0 ? io.kestrel.log.T.fixed : micros; io.kestrel.log.T.pace.add(micros() * elapsedNs); io.kestrel.log.T.load.add(busyNs); io.kestrel.log.T.ex.add(exchanges); io.kestrel.log.T.ns.add(elapsedNs);
         sampleStartNs = startNs;
         busyNs = 0;
         exchanges = 0;
@@ -81,10 +80,7 @@ final class CoalescingDelay {
         }
         // Busy time cannot show by how much a lane is overloaded, and a socket that stays full overflows within
         // milliseconds.
-        double aim = io.kestrel.log.T.root > 0 ? 1 - io.kestrel.log.T.root / 100.0 * Math.sqrt(400 / Math.max(400, micros + OFFSET_US)) : io.kestrel.log.T.or(io.kestrel.log.T.aim, 87) / 100.0;
-        streak = load > 0.99 ? streak + 1 : 0;
-        double factor = 1 + io.kestrel.log.T.or(io.kestrel.log.T.gain, 50) / 100.0 * (load - aim) + Math.min(0.25, Math.max(0, streak - 2) * io.kestrel.log.T.or(io.kestrel.log.T.streak, 0) / 100.0);
-        if (!hasEmptiedSocket) factor = io.kestrel.log.T.dbl > 0 ? Math.max(factor, 1 + io.kestrel.log.T.dbl / (micros + OFFSET_US)) : 2;
+        double factor = hasEmptiedSocket ? 1 + GAIN * (load - AIM) : 2;
         boolean isFutile = exchanges * TimeUnit.SECONDS.toNanos(1) < MIN_EXCHANGES_PER_SECOND * elapsedNs;
         return isFutile ? Math.min(factor, 1 - GAIN / 2) : factor;
     }

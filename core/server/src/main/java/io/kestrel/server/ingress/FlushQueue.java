@@ -49,7 +49,7 @@ final class FlushQueue<S extends FlushQueue.Entry> {
         add(session);
         Entry entry = session;
         entry.owedAnswers += requests;
-        if (entry.owedAnswers >= io.kestrel.log.T.or(io.kestrel.log.T.pref, 3) && !entry.isPreferred) {
+        if (entry.owedAnswers >= ANSWERS_TO_GO_FIRST && !entry.isPreferred) {
             entry.isPreferred = true;
             preferred.add(session);
         }
@@ -61,7 +61,7 @@ final class FlushQueue<S extends FlushQueue.Entry> {
      * @param received how many datagrams the lane has just taken in; a round grows with that, so that answers keep up with a backlog
      */
     boolean flushRound(int received) {
-        int left = Math.max(io.kestrel.log.T.or(io.kestrel.log.T.round, MIN_DATAGRAMS_PER_ROUND), received / io.kestrel.log.T.or(io.kestrel.log.T.div, 2));
+        int left = Math.max(MIN_DATAGRAMS_PER_ROUND, received / 2);
         int reserved = left / DATAGRAMS_PER_RESERVED;
         while (left > reserved && !preferred.isEmpty()) {
             S session = preferred.remove();

@@ -65,7 +65,7 @@ public final class Lane implements Worker, AutoCloseable {
     private long busyNs;
     private long sweepDueNs;
     private long uncountedDatagrams;
-    private int tickets, sends; long handed; boolean owes;
+    private int tickets;
     private boolean hasSendsLeft;
 
     public Lane(
@@ -167,7 +167,6 @@ public final class Lane implements Worker, AutoCloseable {
         if (!dirty.isEmpty()) {
             return hasSendsLeft ? 0 : MIN_NAP_NS;
         }
-        if (owes && io.kestrel.log.T.wake > 0) return io.kestrel.log.T.wake * 1000L - nowNs % (io.kestrel.log.T.wake * 1000L);
         boolean watches = leadership != null && (!publisherSessions.inMemory.isEmpty() || !ready.isEmpty());
         return watches ? Math.clamp((nowNs - busyNs) / 8, MIN_NAP_NS, MAX_NAP_NS) : SWEEP_NS;
     }
@@ -284,11 +283,8 @@ public final class Lane implements Worker, AutoCloseable {
                 publisherSessions.expel(publisherSession);
             }
         }
-        long gap = io.kestrel.log.T.wake > 0 ? io.kestrel.log.T.wake * 1000L : 1;
-        owes |= moved > 0;
-        if (nowNs / gap != handed || gap == 1) {
-            handed = nowNs / gap; owes = false;
-            if (sequencerPipe.lane.flush(nowNs)) coreNetwork.wake();
+        if (sequencerPipe.lane.flush(nowNs)) {
+            coreNetwork.wake();
         }
         return moved;
     }
@@ -324,7 +320,6 @@ public final class Lane implements Worker, AutoCloseable {
         if (publisherSession.hasBacklog()) {
             dirty.add(publisherSession);
         }
-        if (hasSent && (++sends & 15) == 0) io.kestrel.log.T.sent.add(16);
         return hasSent;
     }
 

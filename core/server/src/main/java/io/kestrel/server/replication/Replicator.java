@@ -303,7 +303,7 @@ public final class Replicator implements Worker, SendWindow.Source {
     /** A datagram without bytes says how far the log has been sent and committed; more rarely, the longer in vain. */
     private long noticeDueNs() {
         if (toldCommit < Math.min(commit, sendWindow.sent())) {
-            return sentNs + (node.link().isFull(nowNs) ? FULL_LINK_COMMIT_NOTICE_NS : io.kestrel.log.T.or(io.kestrel.log.T.notice, 30) * 1000L);
+            return sentNs + (node.link().isFull(nowNs) ? FULL_LINK_COMMIT_NOTICE_NS : COMMIT_NOTICE_NS);
         }
         return sendWindow.acknowledged() < sendWindow.sent()
                 ? sentNs + Math.max(TAIL_NOTICE_NS, sentNs - heardNs)

@@ -61,8 +61,8 @@ final class ThreadSharing implements AutoCloseable {
         long nowNs = startNs;
         for (int turn = 0; turn <= guests.size(); turn++) {
             WorkerThread next = turn == 0 ? own : guests.get(turn - 1).own;
-            if (turn > 0 && (!next.isRunning() || behindNs > io.kestrel.log.T.or(io.kestrel.log.T.behind, 300) * 1000L)) {
-                if (next.isRunning()) split(); else releaseGuests();
+            if (turn > 0 && (!next.isRunning() || behindNs > MAX_BEHIND_NS)) {
+                releaseGuests();
                 return 1;
             }
             boolean worked = next.runCycle() > 0;
@@ -94,7 +94,7 @@ final class ThreadSharing implements AutoCloseable {
         stopTakingGuests();
         for (int i = 0; i < possibleHosts.size(); i++) {
             ThreadSharing host = possibleHosts.get(i);
-            if ((host.own.kind() == own.kind() || io.kestrel.log.T.any > 0) && host.load + load < io.kestrel.log.T.or(io.kestrel.log.T.merge, 75) / 100.0 && stayWith(host)) {
+            if (host.load + load < MERGE_LOAD && stayWith(host)) {
                 return true;
             }
         }
@@ -110,18 +110,6 @@ final class ThreadSharing implements AutoCloseable {
             guest.isGuest = false;
             guest.own.unpark();
         }
-    }
-
-    private void split() {
-        if (io.kestrel.log.T.b <= 0 || guests.isEmpty()) { releaseGuests(); return; }
-        stopTakingGuests();
-        int stay = guests.size() / 2;
-        ThreadSharing host = guests.removeLast();
-        while (guests.size() > stay) host.guests.add(guests.removeLast());
-        behindNs = 0; double half = load / 2; load = half;
-        host.behindNs = 0;
-        host.isGuest = false;
-        host.own.unpark();
     }
 
     @Override
@@ -162,8 +150,8 @@ final class ThreadSharing implements AutoCloseable {
         busyNs = 0;
         sampledNs = 0;
         isSampleFresh = true;
-        if (load > io.kestrel.log.T.or(io.kestrel.log.T.merge, 75) / 100.0 + 0.15) {
-            split();
+        if (load > SPLIT_LOAD) {
+            releaseGuests();
         }
     }
 }

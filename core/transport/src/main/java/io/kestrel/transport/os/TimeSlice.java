@@ -19,13 +19,12 @@ final class TimeSlice {
     private TimeSlice() {}
 
     /** For the calling thread. The operator's choice of policy and priority stands, and a refusal costs only speed. */
-    static void shorten() { shorten(SHORTEST_NS, 0); }
-    static void shorten(long ns, int nice) {
+    static void shorten() {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
             if (SYSCALL.call(SCHED_GETATTR, 0, attributes.address(), ATTRIBUTES_BYTES, 0, 0) == 0
                     && attributes.get(ValueLayout.JAVA_INT, POLICY) == SCHED_OTHER) {
-                attributes.set(ValueLayout.JAVA_LONG, RUNTIME, ns); attributes.set(ValueLayout.JAVA_INT, 16, nice);
+                attributes.set(ValueLayout.JAVA_LONG, RUNTIME, SHORTEST_NS);
                 SYSCALL.call(SCHED_SETATTR, 0, attributes.address(), 0, 0, 0);
             }
         }

@@ -104,7 +104,7 @@ public final class UdpNetwork implements Network {
         if (beforeNs >= givesWayFromNs.get()) {
             Thread.yield();
             long afterNs = System.nanoTime();
-            givesWayFromNs.setRelease(afterNs + Math.max(afterNs - beforeNs, io.kestrel.log.T.yld * 1000L));
+            givesWayFromNs.setRelease(afterNs + (afterNs - beforeNs));
         }
     }
 

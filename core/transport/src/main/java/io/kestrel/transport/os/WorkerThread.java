@@ -40,7 +40,7 @@ public final class WorkerThread implements AutoCloseable {
         this.sharing = new ThreadSharing(
                 this,
                 earlier.stream()
-                        .filter(other -> other.worker.mayShareThread())
+                        .filter(other -> other.worker.getClass() == worker.getClass())
                         .map(other -> other.sharing)
                         .toList());
         thread = Thread.ofPlatform().name(worker.name()).unstarted(this::run);
@@ -124,7 +124,6 @@ public final class WorkerThread implements AutoCloseable {
         }
     }
 
-    Object kind() { return worker.getClass(); }
     boolean isRunning() {
         return running;
     }
@@ -155,14 +154,13 @@ public final class WorkerThread implements AutoCloseable {
     private void run() {
         try (sharing;
                 StarvationDetector detector = new StarvationDetector(starvation, System.nanoTime())) {
-            int setAs = -99; boolean isLane = worker.name().startsWith("lane");
+            if (spinNs > 0 && worker.latencyMatters()) {
+                TimeSlice.shorten();
+            }
             boolean shares = spinNs > 0 && worker.mayShareThread();
             boolean worked = false;
             long spinEndNs = System.nanoTime();
             for (long round = 1; running; round++) {
-                int as = io.kestrel.log.T.slice * 100 + io.kestrel.log.T.nice + 10000 * io.kestrel.log.T.spin + 7777 * io.kestrel.log.T.any;
-                if (as != setAs) { setAs = as; sharing.releaseGuests(); shares = (spinNs > 0 || io.kestrel.log.T.spin > 0) && worker.mayShareThread(); boolean m = worker.latencyMatters(); int s = io.kestrel.log.T.or(io.kestrel.log.T.slice, spinNs > 0 ? 1 : 0);
-                    TimeSlice.shorten(m && (s == 1 || (s == 2 && !isLane) || (s == 3 && isLane)) ? 100_000 : 0, m ? 0 : io.kestrel.log.T.or(io.kestrel.log.T.nice, 0)); }
                 if ((shares ? sharing.runRound() : runCycle()) > 0) {
                     worked = true;
                     if (round % BUSY_CYCLES_PER_LOOK == 0 && worker.latencyMatters()) {
@@ -174,7 +172,7 @@ public final class WorkerThread implements AutoCloseable {
                 detector.onIdle(nowNs);
                 if (worked) {
                     worked = false;
-                    spinEndNs = nowNs + (io.kestrel.log.T.spin < 0 || (io.kestrel.log.T.a == 1 && !isLane) ? spinNs : io.kestrel.log.T.spin * 1000L);
+                    spinEndNs = nowNs + spinNs;
                 }
                 boolean wouldSpin = nowNs - spinEndNs < 0 && worker.latencyMatters();
                 if (!wouldSpin || !detector.allowsSpinning(nowNs)) {
