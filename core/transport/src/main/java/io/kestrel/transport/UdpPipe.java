@@ -28,7 +28,7 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
 
     private static final int BURST_BYTES = 64 << 10;
     /** A run of datagrams crosses the kernel as one. So the longer the pace, the longer the run that need not wait for it: by a datagram for each of these. */
-    private static final long PACE_NS_PER_DATAGRAM = TimeUnit.MICROSECONDS.toNanos(125);
+    private static final long PACE_NS_PER_DATAGRAM = TimeUnit.MICROSECONDS.toNanos(500);
     /** A run is at most one part in this many of the window, so that gathering it never leaves the path idle. */
     private static final int RUNS_PER_WINDOW = 8;
 

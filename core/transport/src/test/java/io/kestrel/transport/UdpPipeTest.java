@@ -105,13 +105,13 @@ class UdpPipeTest {
         pair.asker.write(1);
         assertThat(pair.asker.flush(startNs)).as("the first bytes after a lull").isTrue();
 
-        pair.asker.write(10_000);
+        pair.asker.write(5_000);
         assertThat(pair.asker.flush(startNs + 1_999_000)).isFalse();
         assertThat(pair.asker.dueNs()).isEqualTo(startNs + 2_000_000);
         assertThat(pair.asker.flush(startNs + 2_000_000)).isTrue();
         assertThat(pair.asker.hasBacklog()).isFalse();
 
-        pair.asker.write(16 * pair.wire.datagramBytes());
+        pair.asker.write(4 * pair.wire.datagramBytes());
         assertThat(pair.asker.flush(startNs + 2_001_000)).as("a run").isTrue();
     }
 

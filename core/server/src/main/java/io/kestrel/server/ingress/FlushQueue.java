@@ -11,6 +11,11 @@ import java.util.function.Predicate;
  */
 final class FlushQueue<S extends FlushQueue.Entry> {
     static final int MIN_DATAGRAMS_PER_ROUND = 6;
+    /**
+     * Under overload, receiving comes first. Answers that wait merge, and so get cheaper, whereas datagrams that wait overflow the socket.
+     */
+    static final int RECEIVED_PER_SENT = 16;
+
     static final int ANSWERS_TO_GO_FIRST = 3;
     /** One datagram in this many is kept for the session that has waited longest. */
     private static final int DATAGRAMS_PER_RESERVED = 4;
@@ -58,10 +63,10 @@ final class FlushQueue<S extends FlushQueue.Entry> {
     /**
      * Flushes sessions until a round's datagrams are used up, and returns true if others must wait for the next round.
      *
-     * @param received how many datagrams the lane has just taken in; a round grows with that, so that answers keep up with a backlog
+     * @param received how many datagrams the lane has just taken in; a round grows a little with that
      */
     boolean flushRound(int received) {
-        int left = Math.max(MIN_DATAGRAMS_PER_ROUND, received / 2);
+        int left = Math.max(MIN_DATAGRAMS_PER_ROUND, received / RECEIVED_PER_SENT);
         int reserved = left / DATAGRAMS_PER_RESERVED;
         while (left > reserved && !preferred.isEmpty()) {
             S session = preferred.remove();

@@ -64,7 +64,6 @@ public final class Lane implements Worker, AutoCloseable {
     private long nowNs;
     private long busyNs;
     private long sweepDueNs;
-    private long uncountedDatagrams;
     private int tickets;
     private boolean hasSendsLeft;
 
@@ -100,7 +99,7 @@ public final class Lane implements Worker, AutoCloseable {
         StageTrace trace = node.counters().traces().requests();
         this.releaseStage = trace.stamper(TraceStage.RELEASE, node.host().clock(), index);
         this.answerStage = trace.stamper(TraceStage.ANSWER, node.host().clock(), index);
-        this.coalescingDelay = new CoalescingDelay(nowNs);
+        this.coalescingDelay = new CoalescingDelay(node.counters(), nowNs);
     }
 
     @Override
@@ -145,11 +144,7 @@ public final class Lane implements Worker, AutoCloseable {
         flushRelays();
         socket.flush();
         answerStage.reach(commit);
-        uncountedDatagrams += datagrams;
-        if (coalescingDelay.onCycle(work > 0, more < DEEP_QUEUE_DATAGRAMS, nowNs)) {
-            node.counters().add(Counter.DATAGRAMS_IN, uncountedDatagrams);
-            uncountedDatagrams = 0;
-        }
+        coalescingDelay.onCycle(datagrams, more < DEEP_QUEUE_DATAGRAMS, work > 0, nowNs);
         if (nowNs >= sweepDueNs) {
             sweepDueNs = nowNs + SWEEP_NS;
             sequencerPipe.isLaneSaturated = coalescingDelay.isSaturated();

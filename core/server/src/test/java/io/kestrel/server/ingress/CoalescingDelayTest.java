@@ -2,17 +2,18 @@ package io.kestrel.server.ingress;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.Counters;
 import org.junit.jupiter.api.Test;
 
 /** The controller in a closed loop with a queueing model of a lane, whose clients obey the pace. */
 class CoalescingDelayTest {
     private static final long STEP_NS = 100_000;
-    private static final double EXCHANGE_NS = 6_000;
     private static final double DEEP_QUEUE_EXCHANGES = 256;
     /** About what a socket of 4 MiB holds. */
     private static final double SOCKET_EXCHANGES = 8_000;
 
-    private final CoalescingDelay delay = new CoalescingDelay(0);
+    private final CoalescingDelay delay = new CoalescingDelay(new Counters(), 0);
+    private double exchangeNs = 6_000;
     private long nowNs;
     private double waiting;
     private double mostWaiting;
@@ -30,7 +31,23 @@ class CoalescingDelayTest {
         assertThat(mostWaiting).isLessThan(SOCKET_EXCHANGES);
         // 200 exchanges take 1.2 ms.
         assertThat(delay.micros()).isBetween(1_000, 1_400);
+    }
+
+    @Test
+    void laneThatAShortPaceRelievesIsNotSaturated() {
+        run(60, 400_000, 0, 1000);
+
+        assertThat(delay.micros()).isBetween(200, 500);
         assertThat(delay.isSaturated()).isFalse();
+    }
+
+    /** As it is while its code is not yet compiled. */
+    @Test
+    void slowLaneWithABacklogAsksForAPaceHoweverFewItServes() {
+        exchangeNs = 60_000;
+        run(200, 1_000_000, 0, 100);
+
+        assertThat(delay.micros()).isGreaterThan(5_000);
     }
 
     @Test
@@ -44,7 +61,7 @@ class CoalescingDelayTest {
     @Test
     void paceIsGoneSoonAfterThePeak() {
         run(200, 1_000_000, 0, 500);
-        run(200, 10_000, 0, 20);
+        run(200, 10_000, 0, 30);
 
         assertThat(delay.micros()).isZero();
     }
@@ -52,7 +69,7 @@ class CoalescingDelayTest {
     @Test
     void laneThatSleptAfterThePeakWakesWithoutAPace() {
         run(200, 1_000_000, 0, 500);
-        delay.onCycle(true, true, nowNs + 100_000_000);
+        delay.onCycle(0, true, true, nowNs + 100_000_000);
 
         assertThat(delay.micros()).isZero();
     }
@@ -69,7 +86,7 @@ class CoalescingDelayTest {
     void oneStallHardlyChangesThePace() {
         run(200, 1_000_000, 0, 500);
         int before = delay.micros();
-        delay.onCycle(true, true, nowNs);
+        delay.onCycle(0, true, true, nowNs);
         nowNs += 5_000_000;
         waiting += 700;
 
@@ -86,7 +103,7 @@ class CoalescingDelayTest {
             double paceNs = delay.micros() * 1e3;
             waiting += clients * STEP_NS / (paceNs + gapNs * Math.exp(-paceNs / gapNs));
             mostWaiting = Math.max(mostWaiting, waiting);
-            double served = Math.min(waiting, (1 - otherLoad) * STEP_NS / EXCHANGE_NS);
+            double served = Math.min(waiting, (1 - otherLoad) * STEP_NS / exchangeNs);
             waiting -= served;
             // Datagrams of one client that wait together make one exchange.
             waiting = otherLoad > 0 ? Math.min(waiting, clients) : waiting;
@@ -94,8 +111,8 @@ class CoalescingDelayTest {
                 delay.onExchange();
             }
             boolean isEmptied = waiting < DEEP_QUEUE_EXCHANGES;
-            delay.onCycle(true, isEmptied, nowNs);
-            delay.onCycle(false, isEmptied, nowNs + (long) (served * EXCHANGE_NS + otherLoad * STEP_NS));
+            delay.onCycle((int) served, isEmptied, true, nowNs);
+            delay.onCycle(0, isEmptied, false, nowNs + (long) (served * exchangeNs + otherLoad * STEP_NS));
             longest = Math.max(longest, delay.micros());
         }
         return longest;

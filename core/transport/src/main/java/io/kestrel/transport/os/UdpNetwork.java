@@ -19,6 +19,8 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class UdpNetwork implements Network {
     private static final long VIRTUAL_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** A yield takes about a microsecond, in which the thread is blind to messages. Waking another thread takes longer than this gap. */
+    private static final long MIN_YIELD_GAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
 
     private final List<UdpSocket> sockets = new ArrayList<>();
     private final Queue<UdpSocket> abandoned = new ConcurrentLinkedQueue<>();
@@ -104,7 +106,7 @@ public final class UdpNetwork implements Network {
         if (beforeNs >= givesWayFromNs.get()) {
             Thread.yield();
             long afterNs = System.nanoTime();
-            givesWayFromNs.setRelease(afterNs + (afterNs - beforeNs));
+            givesWayFromNs.setRelease(afterNs + Math.max(MIN_YIELD_GAP_NS, afterNs - beforeNs));
         }
     }
 
