@@ -33,6 +33,9 @@ final class CoalescingDelay {
     /** A lane that has slept for this long starts without a pace. */
     private static final long LULL_NS = TimeUnit.MILLISECONDS.toNanos(40);
 
+    /** So hand-offs add at most this part of the pace to a message's wait. */
+    private static final int HAND_OFFS_PER_PACE = 12;
+
     private static final double SATURATED_LOAD = 0.92;
     private static final long SATURATED_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -56,6 +59,15 @@ final class CoalescingDelay {
 
     int micros() {
         return (int) micros;
+    }
+
+    /**
+     * When a lane that has just handed requests to the sequencer may next do so. Each hand-off wakes a chain of threads on every node, so
+     * hand-offs are gathered too, as in interrupt moderation. The times are multiples of a power of two, so that the lanes' coincide.
+     */
+    long nextHandOffNs(long nowNs) {
+        long gapNs = Long.highestOneBit(TimeUnit.MICROSECONDS.toNanos(micros()) / HAND_OFFS_PER_PACE);
+        return gapNs == 0 ? nowNs : (nowNs + gapNs) & -gapNs;
     }
 
     /** Whether the lane has been nearly always busy for a while, so that it holds messages back, by its pace or by its queue. */

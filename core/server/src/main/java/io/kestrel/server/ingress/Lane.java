@@ -64,6 +64,8 @@ public final class Lane implements Worker, AutoCloseable {
     private long nowNs;
     private long busyNs;
     private long sweepDueNs;
+    private long handOffDueNs = Long.MIN_VALUE;
+    private boolean owesHandOff;
     private int tickets;
     private boolean hasSendsLeft;
 
@@ -161,6 +163,9 @@ public final class Lane implements Worker, AutoCloseable {
     public long patienceNs() {
         if (!dirty.isEmpty()) {
             return hasSendsLeft ? 0 : MIN_NAP_NS;
+        }
+        if (owesHandOff) {
+            return handOffDueNs - nowNs;
         }
         boolean watches = leadership != null && (!publisherSessions.inMemory.isEmpty() || !ready.isEmpty());
         return watches ? Math.clamp((nowNs - busyNs) / 8, MIN_NAP_NS, MAX_NAP_NS) : SWEEP_NS;
@@ -278,10 +283,19 @@ public final class Lane implements Worker, AutoCloseable {
                 publisherSessions.expel(publisherSession);
             }
         }
-        if (sequencerPipe.lane.flush(nowNs)) {
-            coreNetwork.wake();
+        owesHandOff |= moved > 0;
+        if (nowNs >= handOffDueNs) {
+            handOff();
         }
         return moved;
+    }
+
+    private void handOff() {
+        owesHandOff = false;
+        if (sequencerPipe.lane.flush(nowNs)) {
+            coreNetwork.wake();
+            handOffDueNs = coalescingDelay.nextHandOffNs(nowNs);
+        }
     }
 
     private int releaseAnswers(long commit) {

@@ -51,6 +51,17 @@ class CoalescingDelayTest {
     }
 
     @Test
+    void handOffsWaitOnlyUnderAPaceAndThenForASmallPartOfIt() {
+        assertThat(delay.nextHandOffNs(12_345)).isEqualTo(12_345);
+
+        run(200, 1_000_000, 0, 500);
+
+        long firstNs = delay.nextHandOffNs(nowNs);
+        assertThat(delay.nextHandOffNs(firstNs - 1)).isEqualTo(firstNs);
+        assertThat(delay.nextHandOffNs(firstNs) - firstNs).isBetween(delay.micros() * 40L, delay.micros() * 100L);
+    }
+
+    @Test
     void tenTimesTheClientsGetTenTimesThePace() {
         run(2_000, 1_000_000, 0, 2000);
 
