@@ -135,6 +135,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [A publisher's session is a two-way pipe](sessions-as-pipes.md)
 - [Who appends, and who answers](feeding-the-sequencer.md)
 - [How much a gateway gathers, and how much the sequencer does](pacing.md)
+- [A pace that follows the load](pace-follows-the-load.md)
 - [Which answers a lane sends first](order-of-answers.md)
 - [The plain client, and what `pub` does without a majority](plain-client.md)
 - [Old retries must not starve their connection](old-retries.md)

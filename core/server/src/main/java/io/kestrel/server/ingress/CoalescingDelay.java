@@ -111,7 +111,8 @@ final class CoalescingDelay {
         }
         boolean isFutile = exchanges * TimeUnit.SECONDS.toNanos(1) < MIN_EXCHANGES_PER_SECOND * elapsedNs;
         double scale = micros + OFFSET_US;
-        // Spare time shortens the lane's queue and lengthens the pace. Their sum is least by the square-root staffing rule.
+        // Spare time shortens the lane's queue and lengthens the pace. Their sum is least by the square-root staffing
+        // rule.
         double aim = 1 - SPARE * Math.sqrt(SHORT_US / Math.max(SHORT_US, scale));
         return micros + scale * GAIN * ((isFutile ? 0 : load) - aim);
     }

@@ -73,7 +73,8 @@ class FlushQueueTest {
     void aRoundGrowsWithWhatWasReceived() {
         sessions.forEach(session -> answer(session, 1));
 
-        assertThat(queue.flushRound(FlushQueue.RECEIVED_PER_SENT * sessions.size())).isFalse();
+        assertThat(queue.flushRound(FlushQueue.RECEIVED_PER_SENT * sessions.size()))
+                .isFalse();
 
         assertThat(sent).isEqualTo(sessions);
     }
