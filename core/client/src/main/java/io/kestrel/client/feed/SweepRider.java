@@ -46,6 +46,9 @@ final class SweepRider implements AutoCloseable {
     private long lookDueNs = Long.MIN_VALUE;
     private long dueNs;
 
+ /** Until then it waits to hear every source on this host, so that none makes a ring in vain. */
+ private long choiceDueNs = Long.MAX_VALUE;
+
     SweepRider(Host host, Supplier<List<Long>> mapped, SourceMonitor monitor, LongFunction<FeedSource> opener) {
         this.host = host;
         this.mapped = mapped;
@@ -108,9 +111,10 @@ final class SweepRider implements AutoCloseable {
     private void ask(long position, long nowNs) {
         if (ring == null && nowNs >= lookDueNs) {
             lookDueNs = nowNs + LOOK_GAP_NS;
+ choiceDueNs = Math.min(choiceDueNs, nowNs + SourceSelector.SILENCE_NS);
             findLocalSources();
         }
-        FeedSource best = ring != null && maySweep(source) ? source : choose(position);
+        FeedSource best = ring != null && maySweep(source) ? source : choose(position, nowNs);
         if (best != source || unanswered > MAX_UNANSWERED) {
             unmap();
             source = best;
@@ -131,9 +135,12 @@ final class SweepRider implements AutoCloseable {
     }
 
     /** All of a host's readers must choose alike: a node before a relay, whose sweep would cross the network, and then by address. */
-    private FeedSource choose(long position) {
+    private FeedSource choose(long position, long nowNs) {
         FeedSource best = null;
         for (FeedSource other : selector.sources) {
+            if (other.isLocal && !other.hasOffered() && nowNs < choiceDueNs) {
+                return null;
+            }
             boolean mayHaveIt = other.has(Feeds.RELAY) || other.holds(position);
             if (maySweep(other) && mayHaveIt && (other.has(Feeds.CURRENT) || other == selector.active())) {
                 boolean isAlike = best != null && other.has(Feeds.RELAY) == best.has(Feeds.RELAY);

@@ -144,7 +144,7 @@ final class SupplySender implements SendWindow.Source {
                 && feed.revocationGuard.isOver()
                 && mayHave(0)
                 && request.position() >= 0;
-        int sweep = isAllowed ? strides.rider.report(request.position(), request.history(), atNs) : -1;
+        int sweep = isAllowed ? strides.rider.askForSeat(request.position(), request.history(), atNs) : -1;
         feed.wire.begin(feed.seat).session(session.id()).sweep(sweep);
         session.send(feed.wire, feed.socket);
     }

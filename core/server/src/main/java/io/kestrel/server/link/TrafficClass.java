@@ -6,7 +6,7 @@ public enum TrafficClass {
     CATCH_UP,
     /** Relays, and subscribers that are level with the stream. */
     LIVE,
-    /** The same in their first second. They start slowly, as the link may have no room for them. */
+    /** The same in their first second. They start slowly, as the link may have no room for them. Also a relay's sweep, which many wait for. */
     JOINING,
     /** Subscribers that trail, and uploads to the cold store. */
     BULK

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /** A relay's thread that fills its term buffers. It starts at a checkpoint, which tells it the revoked keys. */
 final class RelayReceiver implements Worker {
     private static final Logger LOG = LoggerFactory.getLogger(RelayReceiver.class);
-    static final int MAX_WINDOW_BYTES = 4 << 20;
+    private static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Ample for finding another source, even over links that are full. */
@@ -92,10 +92,15 @@ final class RelayReceiver implements Worker {
         this.chain = new Chain(geometry);
         this.warnings = new RelayWarnings(upstream, terms);
         this.commitTimes = new CommitTimeCache(upstream.commitTimes());
-        this.windowBytes = Math.min(MAX_WINDOW_BYTES, geometry.segmentBytes() / 2);
+        this.windowBytes = windowBytes(geometry);
         this.farWindowBytes = LongPath.receiveWindowBytes(settings.terms(), geometry.segmentBytes());
         this.leaseNs = SharedStream.leaseNs(settings);
         upstream.seek(From.LIVE, clock.nanoTime());
+    }
+
+    /** How much a relay asks for at a time from a source that is near. */
+    static int windowBytes(Geometry geometry) {
+        return Math.min(MAX_WINDOW_BYTES, geometry.segmentBytes() / 2);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.kestrel.server.replay;
 
+import io.kestrel.log.TermBuffers;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -12,6 +13,9 @@ public final class Rider {
     volatile long reportedPosition;
     volatile long history;
     volatile long reportedNs;
+
+    /** When it last asked for a seat, as only a reader on this host does. */
+    private volatile long askedNs = Long.MIN_VALUE;
 
     /** The sweep that it reads or waits for, or null. */
     volatile Sweep seat;
@@ -28,12 +32,34 @@ public final class Rider {
     }
 
     /** The reader needs that position of that history next. Returns the number of the sweep that will bring it, or -1 if none will soon. */
-    public int report(long next, long historyId, long nowNs) {
+    public int askForSeat(long next, long historyId, long nowNs) {
+        askedNs = nowNs;
+        report(next, historyId, nowNs);
+        Sweep sweep = seatAt(nowNs);
+        return sweep == null ? -1 : sweep.number;
+    }
+
+    /** For a reader that its feed sends to, and that needs that stride next. Returns the ring that has it, or is about to; otherwise null. */
+    TermBuffers ringFor(long stride, long historyId, long nowNs) {
+        if (!isLocal(nowNs)) {
+            report(stride, historyId, nowNs);
+        }
+        Sweep sweep = seatAt(nowNs);
+        return sweep != null && sweep.covers(stride) ? sweep.ring() : null;
+    }
+
+    boolean isLocal(long nowNs) {
+        return askedNs > nowNs - SEAT_NS;
+    }
+
+    private void report(long next, long historyId, long nowNs) {
         reportedPosition = next;
         history = historyId;
         reportedNs = nowNs;
         sweeper.onReport(this);
-        Sweep sweep = seat;
-        return sweep == null || nowNs - sweeper.plannedNs > SEAT_NS ? -1 : sweep.number;
+    }
+
+    private Sweep seatAt(long nowNs) {
+        return nowNs - sweeper.plannedNs > SEAT_NS ? null : seat;
     }
 }

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The strides that a feed is replaying: a buffer pool that evicts the least recently used. It belongs to the feed's thread.
+ * The strides that a feed is replaying: a buffer pool that evicts the least recently used. It takes them from a {@link Sweep} where it can. It belongs to the feed's thread.
  *
  * <p>A slot is pinned until its reader has acknowledged the stride. There may be far more readers than slots, so slots go
  * first come, first served; while anyone waits, nothing is read ahead and a pin lasts for one time slice. So each reader
@@ -88,6 +88,11 @@ public final class StrideCache {
         public final Rider rider = archive.sweeper.newRider();
 
         private final Partition home;
+ private final boolean mayRide;
+
+ /** The ring of the sweep that has what it last asked for, or null. */
+ private TermBuffers sweep;
+
         private Partition queuedAt;
         private long wanted;
         private long received;
@@ -95,13 +100,19 @@ public final class StrideCache {
         private Slot last;
         private Partition lastPartition;
 
-        private Ticket(Partition home) {
-            this.home = home;
+        private Ticket(Partition home, boolean mayRide) {
+ this.home = home;
+ this.mayRide = mayRide;
         }
 
         /** Null until the stride has been read, or has failed to be.  */
         public Slot get(long stride, boolean isCold, long nowNs) {
-            Partition partition = isCold ? cold : home;
+            sweep = mayRide ? rider.ringFor(stride, terms.historyId(), nowNs) : null;
+            if (sweep != null && sweep.commit() < stride + geometry.strideBytes()) {
+ leaveQueue();
+ return null;
+            }
+            Partition partition = sweep != null ? ofRiders : isCold ? cold : home;
             if (askedNs == NONE) {
                 partition.forgetIdle(nowNs);
             }
@@ -157,7 +168,7 @@ public final class StrideCache {
 
         /** What is to be repaired comes before what is new. */
         private void awaitSlot(Partition partition, long stride) {
-            if (queuedAt != null && stride >= wanted && wanted >= geometry.strideStart(received)) {
+            if (queuedAt == partition && stride >= wanted && wanted >= geometry.strideStart(received)) {
                 return;
             }
             wanted = stride;
@@ -186,9 +197,10 @@ public final class StrideCache {
     private final Partition ofPeers = new Partition();
     private final Partition ofRelays = new Partition();
     private final Partition ofSubscribers = new Partition();
-    private final Partition cold = new Partition();
+    private final Partition ofRiders = new Partition();
+ private final Partition cold = new Partition();
 
-    private final Partition[] partitions = {ofPeers, ofRelays, ofSubscribers, cold};
+    private final Partition[] partitions = {ofPeers, ofRelays, ofRiders, ofSubscribers, cold};
 
     public StrideCache(Host host, ArchiveReader archive, Network network, TermBuffers terms, Geometry geometry) {
         this.host = host;
@@ -198,13 +210,15 @@ public final class StrideCache {
         this.geometry = geometry;
     }
 
+    /** An operator's key takes nothing from a sweep, since an audit must be shown the disk as it is. */
     public Ticket ticket(Grant grant) {
-        return new Ticket(grant.role() == Grant.Role.NODE ? ofPeers : grant.keepsCopy() ? ofRelays : ofSubscribers);
+        return new Ticket(grant.role() == Grant.Role.NODE ? ofPeers : grant.keepsCopy() ? ofRelays : ofSubscribers,
+          grant.role() != Grant.Role.NODE && grant.role() != Grant.Role.ADMIN);
     }
 
     /** No commit waits for a standby, so it reads as a relay does, with what the log's writes leave. */
     public Ticket ticketOfStandby() {
-        return new Ticket(ofRelays);
+        return new Ticket(ofRelays, false);
     }
 
     /** Gives free slots to those that have waited longest. */
@@ -216,6 +230,16 @@ public final class StrideCache {
                 }
             }
         }
+    }
+
+    /** Returns false if the sweep has gone on meanwhile. */
+    private boolean copyFromSweep(TermBuffers sweep, long stride, UnsafeBuffer into) {
+        long restarts = sweep == null ? 0 : sweep.restarts();
+        return sweep != null
+                && sweep.commit() >= stride + into.capacity()
+                && sweep.copy(stride, into, 0, into.capacity())
+                && sweep.historyId() == terms.historyId()
+                && sweep.restarts() == restarts;
     }
 
     private final class Partition {
@@ -248,8 +272,7 @@ public final class StrideCache {
         void readAhead(long from, Ticket reader, long nowNs) {
             for (int ahead = 1; ahead <= (this == ofPeers ? CATCH_UP_READ_AHEAD : READ_AHEAD); ahead++) {
                 long stride = from + (long) ahead * geometry.strideBytes();
-                if (stride >= terms.floor()
-                        || !queue.isEmpty()
+                if (stride >= terms.floor() || this == ofRiders || !queue.isEmpty()
                         || (find(stride) == null && !load(stride, reader, true, nowNs))) {
                     return;
                 }
@@ -281,7 +304,7 @@ public final class StrideCache {
             slot.wasReadAhead = isReadAhead;
             slot.touchedNs = nowNs;
             slot.sliceEndsNs = NONE;
-            slot.request = archive.read(
+            slot.request = this == ofRiders && copyFromSweep(reader.sweep, stride, slot.bytes) ? ReadRequest.done(geometry.strideBytes()) : archive.read(
                     this == ofPeers ? ReadClass.CATCH_UP : ReadClass.REPLAY, reader, stride, slot.bytes, network);
             return true;
         }

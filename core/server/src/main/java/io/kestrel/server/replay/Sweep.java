@@ -51,6 +51,9 @@ public final class Sweep implements AutoCloseable {
 
     long startedNs;
 
+ /** It gets only a small part of the disk or link, as one that is ahead goes first. */
+ boolean yields;
+
     private final Memory memory;
     private final String name;
     private final Geometry geometry;
@@ -63,6 +66,7 @@ public final class Sweep implements AutoCloseable {
     private long start;
     private long end;
     private long limit;
+ private long allowance;
     private long hungryUntilNs;
     private long movedNs;
 
@@ -89,7 +93,8 @@ public final class Sweep implements AutoCloseable {
     void prepare() {
         if (shared == null) {
             shared = new SharedTerms(memory, name, geometry.strideBytes(), ringBytes / geometry.strideBytes());
-        }
+ ring().restartAt(Long.MAX_VALUE);
+ }
     }
 
     void start(
@@ -97,12 +102,13 @@ public final class Sweep implements AutoCloseable {
         Invariant.requireEqual(isFree() ? 0 : 1, 0, "a ring is used again only after its last writer has stopped");
         start = geometry.strideStart(first.position);
         TermBuffers ring = shared.terms;
-        ring.restartAt(start);
         ring.setStreamId(streamId);
         ring.setHistory(history);
         supply = supplies.apply(ring, start);
+ ring.restartAt(start);
         commitTimes = new CommitTimeCache(supply.commitTimes());
         isRunning = true;
+ yields = false;
         end = start;
         limit = start;
         seniorNs = first.sinceNs;
@@ -111,9 +117,17 @@ public final class Sweep implements AutoCloseable {
         hungryUntilNs = nowNs + HUNGER_NS;
     }
 
+    /** Lets it ask for up to so many more bytes, if it must yield to another. */
+    void allow(long bytes) {
+        allowance = Math.min(leadBytes(), allowance + bytes);
+    }
+
     /** Returns false if it cannot go on. */
     boolean advance(long nowNs) {
-        limit = Math.max(limit, geometry.strideStart(foremost) + leadBytes());
+        long wanted = Math.max(0, geometry.strideStart(foremost) + leadBytes() - limit);
+        long more = yields ? Math.min(wanted, geometry.strideStart(allowance)) : wanted;
+        allowance = yields ? allowance - more : 0;
+        limit += more;
         long filled = supply.fill(limit, nowNs);
         if (filled > end) {
             // Each sample that the new bytes fall under, so that old ones do not pass for newer.
@@ -126,7 +140,7 @@ public final class Sweep implements AutoCloseable {
         }
         boolean isShort = end - foremost < leadBytes() / 2;
         hungryUntilNs = isShort ? nowNs + HUNGER_NS : hungryUntilNs;
-        movedNs = isShort ? movedNs : nowNs;
+        movedNs = isShort && end < limit ? movedNs : nowNs;
         return filled >= 0 && nowNs - movedNs < STALL_NS;
     }
 
@@ -142,9 +156,15 @@ public final class Sweep implements AutoCloseable {
         return end;
     }
 
-    /** Whether the ring has that position, or is about to. */
+    /** For any thread, once it has started. */
+    TermBuffers ring() {
+        return shared.terms;
+    }
+
+    /** For any thread: whether the ring has that position, or is about to. */
     boolean covers(long position) {
-        return isRunning && position >= shared.terms.floor() && position < end + leadBytes();
+        long floor = shared == null ? Long.MAX_VALUE : ring().floor();
+        return position >= floor && position < Math.max(floor, ring().commit()) + leadBytes();
     }
 
     /** Whether the disk or the link has lately set its pace, and not its riders. */

@@ -41,7 +41,10 @@ public final class Sweeper implements Worker, AutoCloseable {
     /** Readers that come within this time count as having come together. Later ones cannot hold up the earlier, however many come. */
     private static final long BOARDING_NS = TimeUnit.SECONDS.toNanos(5);
 
-    private static final long PLAN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** A sweep that yields gets one byte for so many of the others'. */
+ private static final int YIELDING_RATIO = 8;
+
+ private static final long PLAN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long SILENT_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long LEAST_RUN_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(10);
@@ -122,11 +125,7 @@ public final class Sweeper implements Worker, AutoCloseable {
         }
         long bytes = 0;
         for (Sweep sweep : sweeps) {
-            long before = sweep.end();
-            if (sweep.isRunning() && !sweep.advance(nowNs)) {
-                giveUp(sweep);
-            }
-            bytes += sweep.end() - before;
+            bytes += sweep.isRunning() ? advance(sweep) : 0;
         }
         counters.add(Counter.SWEPT_BYTES, bytes);
         return bytes > 0 ? 1 : 0;
@@ -143,6 +142,22 @@ public final class Sweeper implements Worker, AutoCloseable {
             arrivals.add(rider);
             network.wake();
         }
+    }
+
+    /** Sweeps that shared the disk or link evenly might all be too slow to gain on the stream. So one that is ahead, and has not given way, goes first. */
+    private long advance(Sweep sweep) {
+        sweep.yields = false;
+        for (Sweep other : sweeps) {
+            sweep.yields |= other.end() > sweep.end() && other.isHungry(nowNs) && !isAwaited(sweep, other.end(), other.seniorNs);
+        }
+        long before = sweep.end();
+        if (!sweep.advance(nowNs)) {
+            giveUp(sweep);
+        }
+        for (Sweep other : sweeps) {
+            other.allow((sweep.end() - before) / YIELDING_RATIO);
+        }
+        return sweep.end() - before;
     }
 
     private void plan() {
@@ -184,6 +199,8 @@ public final class Sweeper implements Worker, AutoCloseable {
         for (int i = 0; i < riders.size(); i++) {
             Rider rider = riders.get(i);
             Sweep sweep = nowNs < rider.barredUntilNs ? null : sweepFor(rider);
+            // All who queue behind a sweep that goes first leave together, whenever they came.
+            rider.sinceNs = sweep != null && sweep.yields ? nowNs : rider.sinceNs;
             if (sweep == null && nowNs >= rider.barredUntilNs) {
                 stranded.add(rider);
             } else if (sweep != null && sweep.covers(rider.position)) {
@@ -207,13 +224,17 @@ public final class Sweeper implements Worker, AutoCloseable {
         for (Sweep sweep : sweeps) {
             boolean comesFirst = sweep.riders > 0
                     && sweep.isHungry(nowNs)
-                    && isAboutAsLate(rider.position, sweep.end())
-                    && sweep.seniorNs - rider.sinceNs < BOARDING_NS;
+                    && isAwaited(sweep, rider.position, rider.sinceNs);
             if ((comesFirst || sweep.covers(rider.position)) && (rearmost == null || sweep.end() < rearmost.end())) {
                 rearmost = sweep;
             }
         }
         return rearmost;
+    }
+
+    /** Whether a reader at that position, which came at that time, gives way to the sweep. */
+    private boolean isAwaited(Sweep sweep, long position, long sinceNs) {
+        return isAboutAsLate(position, sweep.end()) && sweep.seniorNs - sinceNs < BOARDING_NS;
     }
 
     private boolean isAboutAsLate(long position, long earlier) {
@@ -229,8 +250,14 @@ public final class Sweeper implements Worker, AutoCloseable {
             while (to < stranded.size() && isAboutAsLate(stranded.get(to).position, stranded.get(from).position)) {
                 to++;
             }
-            first = to - from > most ? stranded.get(from) : first;
-            most = Math.max(most, to - from);
+            // A lone reader that is sent its bytes would gain nothing from a ring.
+            if (to - from > most && (to - from > 1 || stranded.get(from).isLocal(nowNs))) {
+                first = stranded.get(from);
+                most = to - from;
+            }
+        }
+        if (first == null) {
+            return false;
         }
         Sweep least = sweeps[0];
         for (Sweep sweep : sweeps) {

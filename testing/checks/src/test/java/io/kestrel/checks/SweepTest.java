@@ -1,0 +1,263 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.seeds.Seeds.speed;
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.seeds.OnManySeeds;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Late readers share sweeps. The stream is 1 MB/s, a node reads four times that for replays, and its memory holds two seconds of it. Every reader
+ * is held to the positions that a live one was given. All times are virtual.
+ */
+class SweepTest {
+    private static final int SEGMENT_BYTES = 512 << 10;
+    private static final long STREAM_BYTES_PER_SECOND = 1_000_000;
+    private static final int RELAY_PORT = 8000;
+
+    private final Rig rig = new Rig(Rig.realisticSettings(Map.of()).toBuilder()
+            .segmentBytes(SEGMENT_BYTES)
+            .terms(4)
+            .replayBytesPerSecond(4 * STREAM_BYTES_PER_SECOND)
+            .build());
+    private final int follower = rig.follower();
+    private final LongArrayList positions = new LongArrayList();
+    private Machine host = rig.hosts.get(follower);
+    private long feed = rig.cluster.feedAddress(follower);
+    private Via via = Via.AUTO;
+    private Filter filter = Filter.ALL;
+
+    SweepTest() {
+        new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1)).steady(1, 4000, 4 * MS);
+        rig.subscribe(rig.outside.start("witness"), From.LIVE, Subscriber.Options.DEFAULTS, message -> positions.addLong(message.position()));
+    }
+
+    @OnManySeeds(seeds = 2, fastOn = 2)
+    @Test
+    void replaysFromDifferentPlacesShareOnePassOverTheDisk() {
+        requireCrowdLevelAfterOnePass();
+    }
+
+    @OnManySeeds(seeds = 2, fastOn = 2)
+    @Test
+    void replaysOverUdpShareOnePassOverTheDisk() {
+        host = rig.fabric.addMachine();
+        via = Via.UDP;
+
+        requireCrowdLevelAfterOnePass();
+    }
+
+    @OnManySeeds(seeds = 2, fastOn = 2)
+    @Test
+    void filteredReplaysOverUdpShareOnePassOverTheDisk() {
+        host = rig.fabric.addMachine();
+        via = Via.UDP;
+        filter = Filter.client(1);
+
+        requireCrowdLevelAfterOnePass();
+    }
+
+    @OnManySeeds(seeds = 2, fastOn = 2)
+    @Test
+    void filteredReplaysOnARelaysHostShareOneCopyAndTheRelayStaysCurrent() {
+        Relay relay = startRelay();
+        rig.hosts.forEach(node -> rig.fabric.throttle(node, host, 4 * STREAM_BYTES_PER_SECOND, 150_000));
+        filter = Filter.client(1);
+        rig.world.runFor(8 * SECOND);
+        List<Reader> crowd = crowd(20, 8 * SECOND);
+
+        for (int i = 0; i < 60; i++) {
+            rig.world.runFor(100 * MS);
+            speed(() -> assertThat(commit() - relay.commit()).isLessThan(STREAM_BYTES_PER_SECOND / 5));
+        }
+
+        requireLevelWithin(4 * SECOND, crowd);
+        speed(() -> assertThat(relay.counters().get(Counter.SWEPT_BYTES)).isLessThan(commit()));
+    }
+
+    @Test
+    void crowdThatIsALittleLateDoesNotWaitForAReplayFromFarBack() {
+        rig.world.runFor(40 * SECOND);
+        Reader farBack = new Reader(40 * SECOND);
+        rig.world.runFor(500 * MS);
+
+        requireLevelWithin(3 * SECOND, crowd(10, 3 * SECOND));
+
+        assertThat(farBack.isLevel()).isFalse();
+        requireLevelWithin(20 * SECOND, List.of(farBack));
+    }
+
+    @Test
+    void readersThatAreSlowerThanTheStreamLetACrowdPassAndMissNothing() {
+        rig.world.runFor(12 * SECOND);
+        List<Reader> slow = crowd(5, 12 * SECOND);
+        slow.forEach(reader -> reader.restNs = 16 * MS);
+        rig.world.runFor(2 * SECOND);
+        List<Reader> quick = crowd(20, 10 * SECOND);
+
+        // The slow ones take a third of the disk.
+ requireLevelWithin(12 * SECOND, quick);
+
+        assertThat(slow).noneMatch(Reader::isLevel).allMatch(reader -> reader.next > reader.first);
+        slow.forEach(reader -> reader.restNs = 0);
+        requireLevelWithin(20 * SECOND, slow);
+    }
+
+    @Test
+    void streamOfNewcomersFromTheStartHoldsUpNoEarlierReader() {
+        rig.world.runFor(10 * SECOND);
+        List<Reader> early = crowd(5, 8 * SECOND);
+        List<Reader> newcomers = new ArrayList<>();
+
+        while (!early.stream().allMatch(Reader::isLevel) && newcomers.size() < 40) {
+            newcomers.add(new Reader(Long.MAX_VALUE));
+            rig.world.runFor(700 * MS);
+        }
+
+        assertThat(early).allMatch(Reader::isLevel);
+        requireLevelWithin(30 * SECOND, newcomers);
+    }
+
+    @Test
+    void ridersGoOnWhenTheirRelayDiesInMidSweep() {
+        Program dying = host(rig.fabric.addMachine()).start("relay");
+        Relay relay = startRelay(dying);
+        rig.world.runFor(8 * SECOND);
+        List<Reader> crowd = crowd(10, 8 * SECOND);
+        rig.await("the sweep is under way", () -> relay.counters().get(Counter.SWEPT_BYTES) > 4 * SEGMENT_BYTES);
+
+        dying.kill();
+        rig.world.runFor(SECOND);
+        Relay next = startRelay(host.start("relay"));
+
+        requireLevelWithin(10 * SECOND, crowd);
+        assertThat(next.counters().get(Counter.SWEPT_BYTES)).isPositive();
+    }
+
+    @Test
+    void riderWhoseKeyIsRevokedLosesItsSeat() {
+        rig.world.runFor(20 * SECOND);
+        Reader revoked = new Reader(20 * SECOND);
+        Reader other = new Reader(20 * SECOND);
+        rig.await("the sweep is under way", () -> count(Counter.SWEPT_BYTES) > 2 * SEGMENT_BYTES);
+
+ rig.revoke(revoked.key);
+        rig.world.runFor(SECOND);
+        int next = revoked.next;
+
+        requireLevelWithin(10 * SECOND, List.of(other));
+        assertThat(revoked.next).isEqualTo(next).isLessThan(other.next / 2);
+    }
+
+    private void requireCrowdLevelAfterOnePass() {
+        rig.world.runFor(10 * SECOND);
+
+        // At three times the stream's rate the oldest is level after 5 s. Each also reads a stride before it has a seat.
+ requireLevelWithin(6 * SECOND, crowd(50, 10 * SECOND));
+
+        speed(() -> assertThat(count(Counter.REPLAY_BYTES_READ)).isLessThan(commit() * 2));
+    }
+
+    private void requireLevelWithin(long limitNs, List<Reader> readers) {
+        long startNs = rig.world.nowNs();
+        boolean isLevel = rig.world.runUntil(() -> readers.stream().allMatch(Reader::isLevel), 3 * limitNs);
+        long tookNs = rig.world.nowNs() - startNs;
+        System.out.println("XX " + Thread.currentThread().getStackTrace()[2].getMethodName() + " " + via + " " + filter + " " + tookNs / MS + " of " + limitNs / MS + " read " + count(Counter.REPLAY_BYTES_READ) + " swept " + count(Counter.SWEPT_BYTES) + " commit " + commit());
+        assertThat(isLevel).isTrue();
+        speed(() -> assertThat(tookNs).isLessThanOrEqualTo(limitNs));
+    }
+
+    /** Spread evenly over the later half of that time, and back to its start. */
+    private List<Reader> crowd(int readers, long oldestNs) {
+        return IntStream.range(0, readers)
+                .mapToObj(i -> new Reader(oldestNs - oldestNs * i * 4 / 5 / readers))
+                .toList();
+    }
+
+    private Machine host(Machine machine) {
+        host = machine;
+        feed = machine.address(RELAY_PORT);
+        return machine;
+    }
+
+    private Relay startRelay() {
+        return startRelay(host(rig.fabric.addMachine()).start("relay"));
+    }
+
+    private Relay startRelay(Program program) {
+        Relay relay = new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), feed, List.of());
+        relay.workers().forEach(program::run);
+        return relay;
+    }
+
+    private long commit() {
+        return rig.nodes[follower].state().commit();
+    }
+
+    private long count(Counter counter) {
+        return Arrays.stream(rig.nodes).mapToLong(node -> node.counters().get(counter)).sum();
+    }
+
+    private final class Reader {
+        final Key key = rig.key(Grant.Role.SUBSCRIBE, 0);
+        final int first;
+
+        /** The index in {@link #positions} of the message that must come next. */
+        int next;
+
+        /** After a poll, it rests for so long for each message. */
+        long restNs;
+
+        
+        private long restsUntilNs;
+
+        Reader(long lateNs) {
+            first = (int) Math.max(0, positions.size() - lateNs / (4 * MS));
+            next = first;
+            Program program = host.start("subscriber");
+            Network network = program.host().networks().get();
+            Subscriber.Options options = new Subscriber.Options(via, List.of(feed)).with(filter);
+            Subscriber subscriber = new Subscriber(program.host(), network, rig.cluster, key, From.position(positions.getLong(first)), options);
+            Rig.run(program, network, () -> {
+                if (rig.world.nowNs() >= restsUntilNs) {
+                    int before = next;
+                    subscriber.poll(this::onMessage);
+                    restsUntilNs = rig.world.nowNs() + (next - before)  * restNs;
+                }
+            });
+        }
+
+        boolean isLevel() {
+            return positions.size() - next < 25;
+        }
+
+        /** The witness may be a moment behind. */
+        private void onMessage(Message message) {
+            if (next < positions.size()) {
+                assertThat(message.position()).isEqualTo(positions.getLong(next));
+            }
+            next++;
+        }
+    }
+}
