@@ -183,7 +183,6 @@ class SweepTest {
         long startNs = rig.world.nowNs();
         boolean isLevel = rig.world.runUntil(() -> readers.stream().allMatch(Reader::isLevel), 3 * limitNs);
         long tookNs = rig.world.nowNs() - startNs;
-        System.out.println("XX " + Thread.currentThread().getStackTrace()[2].getMethodName() + " " + via + " " + filter + " " + tookNs / MS + " of " + limitNs / MS + " read " + count(Counter.REPLAY_BYTES_READ) + " swept " + count(Counter.SWEPT_BYTES) + " commit " + commit());
         assertThat(isLevel).isTrue();
         speed(() -> assertThat(tookNs).isLessThanOrEqualTo(limitNs));
     }

@@ -25,6 +25,9 @@ public final class Rider {
     long sinceNs;
     long barredUntilNs = Long.MIN_VALUE;
 
+ /** Its last sweep had to wait for its riders, so nobody should wait for a sweep that starts with this one. */
+ boolean isSlow;
+
     private final Sweeper sweeper;
 
     Rider(Sweeper sweeper) {

@@ -114,8 +114,8 @@ public final class Sweep implements AutoCloseable {
         seniorNs = first.sinceNs;
         startedNs = nowNs;
         movedNs = nowNs;
-        hungryUntilNs = nowNs + HUNGER_NS;
-    }
+        hungryUntilNs = first.isSlow ? nowNs : nowNs + HUNGER_NS;
+ }
 
     /** Lets it ask for up to so many more bytes, if it must yield to another. */
     void allow(long bytes) {
@@ -139,7 +139,8 @@ public final class Sweep implements AutoCloseable {
             movedNs = nowNs;
         }
         boolean isShort = end - foremost < leadBytes() / 2;
-        hungryUntilNs = isShort ? nowNs + HUNGER_NS : hungryUntilNs;
+        // A new ring is empty, however slow its riders are.
+ hungryUntilNs = isShort && (isHungry(nowNs) || foremost - start >= leadBytes()) ? nowNs + HUNGER_NS : hungryUntilNs;
         movedNs = isShort && end < limit ? movedNs : nowNs;
         return filled >= 0 && nowNs - movedNs < STALL_NS;
     }
@@ -187,7 +188,7 @@ public final class Sweep implements AutoCloseable {
         }
     }
 
-    private int leadBytes() {
+    int leadBytes() {
         return ringBytes / 4;
     }
 }

@@ -206,6 +206,7 @@ public final class Sweeper implements Worker, AutoCloseable {
             } else if (sweep != null && sweep.covers(rider.position)) {
                 sweep.seniorNs = sweep.riders++ == 0 ? rider.sinceNs : Math.min(sweep.seniorNs, rider.sinceNs);
                 sweep.foremost = rider.position;
+ rider.isSlow = !sweep.isHungry(nowNs);
                 rider.seat = sweep;
             } else {
                 rider.seat = sweep != null && sweep.reachesSoon(rider.position, nowNs) ? sweep : null;
@@ -245,15 +246,12 @@ public final class Sweeper implements Worker, AutoCloseable {
     private boolean startSweep() {
         Rider first = null;
         int most = 0;
-        for (int from = 0, to = 0; from < stranded.size(); from++) {
-            to = Math.max(to, from + 1);
-            while (to < stranded.size() && isAboutAsLate(stranded.get(to).position, stranded.get(from).position)) {
-                to++;
-            }
+        for (int from = 0; from < stranded.size() - most; from++) {
+            int crowd = crowdFrom(from);
             // A lone reader that is sent its bytes would gain nothing from a ring.
-            if (to - from > most && (to - from > 1 || stranded.get(from).isLocal(nowNs))) {
+            if (crowd > most && (crowd > 1 || stranded.get(from).isLocal(nowNs))) {
                 first = stranded.get(from);
-                most = to - from;
+                most = crowd;
             }
         }
         if (first == null) {
@@ -270,6 +268,17 @@ public final class Sweeper implements Worker, AutoCloseable {
             least.stop();
         }
         return false;
+    }
+
+    /** How many of the stranded a sweep would serve that started with that one. */
+    private int crowdFrom(int index) {
+        Rider first = stranded.get(index);
+        long lastPosition = first.isSlow ? first.position + sweeps[0].leadBytes() : commit - (commit - first.position) / LATENESS_RATIO;
+        int end = index;
+        while (end < stranded.size() && stranded.get(end).position <= lastPosition) {
+            end++;
+        }
+        return end - index;
     }
 
     private boolean start(Sweep sweep, Rider first) {
