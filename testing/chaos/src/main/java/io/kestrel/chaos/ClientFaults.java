@@ -34,7 +34,8 @@ record ClientFaults(Scene scene, Rig rig, Trial trial) {
         Stream.of(Via.SHM, Via.UDP).map(trial.audience::pause).toList().forEach(CompletableFuture::join);
         Settings settings = rig.cluster.settings();
         CompletableFuture<Long> release = new CompletableFuture<>();
-        List<CompletableFuture<Void>> stalled = Stream.of(Via.SHM, Via.UDP)
+        // Those of shared memory come back together, in one sweep.
+ List<CompletableFuture<Void>> stalled = Stream.of(Via.SHM, Via.AUTO, Via.AUTO, Via.UDP)
                 .map(via -> trial.audience.stall(via, release))
                 .toList();
         try {

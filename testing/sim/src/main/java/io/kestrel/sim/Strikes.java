@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 
 /** What each kind of {@link Fault} does in a random run: it draws how hard and how long, and on whom else. */
 final class Strikes {
+ private static final int MAX_READERS = 6;
+
     private static final int MAX_DISK_STEPS = 60;
     /** A node has about ten workers, so a strike holds one or two. */
     private static final double HELD_SHARE = 0.15;
@@ -149,7 +151,7 @@ final class Strikes {
                 case PAUSE_GATEWAY -> anyOf(venue.gateways, gateway -> faults.pause(gateway.program, duration()));
                 case RECONNECT_ALL -> crowd.reconnectAll();
                 case SCRIBBLE -> faults.undoAfter(duration() / 2, Scribbler.start(venue, member.machine)::kill);
-                case RESTART_READER -> crowd.restartReader();
+                case RESTART_READER -> restartReader();
                 case STALL_READER -> anyOf(venue.readers, reader -> faults.pause(reader.program, 2 * duration()));
             }
         }
@@ -193,6 +195,17 @@ final class Strikes {
                     strand(victim, othersFrozenFirst(victim));
                 }
             });
+        }
+
+        /** Some of a late crowd stall in mid-sweep, so that the others lap them. */
+        private void restartReader() {
+            crowd.restartReader();
+            for (Reader reader : venue.readers.size() < MAX_READERS ? Reader.startLateCrowd(venue) : List.<Reader>of()) {
+                if (coin()) {
+                    long durationNs = duration();
+                    faults.later(random.spread(MS, 100 * MS), () -> faults.pause(reader.program, durationNs));
+                }
+            }
         }
 
         private void intrude(long durationNs, Machine host) {
