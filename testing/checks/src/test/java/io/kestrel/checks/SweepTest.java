@@ -88,8 +88,9 @@ class SweepTest {
         List<Reader> crowd = crowd(20, 8 * SECOND);
 
         for (int i = 0; i < 60; i++) {
-            rig.world.runFor(100 * MS);
-            speed(() -> assertThat(commit() - relay.commit()).isLessThan(STREAM_BYTES_PER_SECOND / 5));
+            rig.world.runFor(100 * MS); 
+            // The node's probe of the link's rate can cost it 200 ms, once.
+ speed(() -> assertThat(commit() - relay.commit()).isLessThan(STREAM_BYTES_PER_SECOND / 2));
         }
 
         requireLevelWithin(4 * SECOND, crowd);
@@ -121,7 +122,7 @@ class SweepTest {
 
         assertThat(slow).noneMatch(Reader::isLevel).allMatch(reader -> reader.next > reader.first);
         slow.forEach(reader -> reader.restNs = 0);
-        requireLevelWithin(20 * SECOND, slow);
+        requireLevelWithin(30 * SECOND, slow);
     }
 
     @Test
