@@ -220,7 +220,7 @@ public final class Feed implements Worker {
         long commit = terms.commit();
         endSessionsOfEarlierStream();
         int bytes = subscriberSessions.takeTurns(commit, nowNs);
-        strides.serve(nowNs);
+        strides.serve(bytes == 0, nowNs);
         auth.poll(bytes == 0, nowNs);
         socket.flush();
         meter.onSent(bytes);

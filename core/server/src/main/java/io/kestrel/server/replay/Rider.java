@@ -20,6 +20,12 @@ public final class Rider {
     /** The sweep that it reads or waits for, or null. */
     volatile Sweep seat;
 
+    /** A sweep that has yet to reach it goes first. */
+    volatile boolean givesWay;
+
+    /** It is sent its bytes by a feed that has no time to spare, so its pace is not its own. */
+    volatile boolean waitsForFeed;
+
     // The sweeper's own.
     long position;
     long sinceNs;

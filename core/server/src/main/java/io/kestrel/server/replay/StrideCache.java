@@ -42,6 +42,9 @@ public final class StrideCache {
 
     private static final long QUEUE_ROUND_NS = TimeUnit.SECONDS.toNanos(4);
 
+    /** Each stride that a feed replays takes its time too. If that is short, a reader that gives way to a sweep gets one this often. */
+    private static final long REST_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long NONE = Long.MAX_VALUE;
 
     /** One stride, loading or loaded. */
@@ -97,7 +100,9 @@ public final class StrideCache {
         private long wanted;
         private long received;
         private long askedNs = NONE;
-        private Slot last;
+        private long restsUntilNs = Long.MIN_VALUE;
+ private long servedStride;
+ private Slot last;
         private Partition lastPartition;
 
         private Ticket(Partition home, boolean mayRide) {
@@ -107,8 +112,11 @@ public final class StrideCache {
 
         /** Null until the stride has been read, or has failed to be.  */
         public Slot get(long stride, boolean isCold, long nowNs) {
-            sweep = mayRide ? rider.ringFor(stride, terms.historyId(), nowNs) : null;
-            if (sweep != null && sweep.commit() < stride + geometry.strideBytes()) {
+            rider.waitsForFeed = idleNs < nowNs - SLICE_NS;
+ sweep = mayRide ? rider.ringFor(stride, terms.historyId(), nowNs) : null;
+            boolean isNext = stride > servedStride;
+            boolean rests = rider.waitsForFeed && rider.givesWay && isNext && nowNs < restsUntilNs;
+            if (rests || (sweep != null && sweep.commit() < stride + geometry.strideBytes())) {
  leaveQueue();
  return null;
             }
@@ -134,7 +142,9 @@ public final class StrideCache {
             if (!slot.request.isDone()) {
                 return null;
             }
-            if (!slot.wasUsed) {
+            servedStride = stride;
+ restsUntilNs = isNext ? nowNs + REST_NS : restsUntilNs;
+ if (!slot.wasUsed) {
                 slot.wasUsed = true;
                 slot.firstUsedNs = nowNs;
                 slot.isAwaited = false;
@@ -202,7 +212,9 @@ public final class StrideCache {
 
     private final Partition[] partitions = {ofPeers, ofRelays, ofRiders, ofSubscribers, cold};
 
-    public StrideCache(Host host, ArchiveReader archive, Network network, TermBuffers terms, Geometry geometry) {
+    private long idleNs;
+
+ public StrideCache(Host host, ArchiveReader archive, Network network, TermBuffers terms, Geometry geometry) {
         this.host = host;
         this.archive = archive;
         this.network = network;
@@ -221,8 +233,9 @@ public final class StrideCache {
         return new Ticket(ofRelays, false);
     }
 
-    /** Gives free slots to those that have waited longest. */
-    public void serve(long nowNs) {
+    /** Gives free slots to those that have waited longest. It is called after each of the feed's cycles. */
+ public void serve(boolean wasIdle, long nowNs) {
+ idleNs = wasIdle ? nowNs : idleNs;
         for (Partition partition : partitions) {
             for (Ticket first; (first = partition.queue.peek()) != null; first.leaveQueue()) {
                 if (partition.find(first.wanted) == null && !partition.load(first.wanted, first, false, nowNs)) {
@@ -272,7 +285,7 @@ public final class StrideCache {
         void readAhead(long from, Ticket reader, long nowNs) {
             for (int ahead = 1; ahead <= (this == ofPeers ? CATCH_UP_READ_AHEAD : READ_AHEAD); ahead++) {
                 long stride = from + (long) ahead * geometry.strideBytes();
-                if (stride >= terms.floor() || this == ofRiders || !queue.isEmpty()
+                if (stride >= terms.floor() || this == ofRiders || reader.rider.givesWay || !queue.isEmpty()
                         || (find(stride) == null && !load(stride, reader, true, nowNs))) {
                     return;
                 }

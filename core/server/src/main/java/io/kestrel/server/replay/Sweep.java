@@ -117,6 +117,11 @@ public final class Sweep implements AutoCloseable {
         hungryUntilNs = first.isSlow ? nowNs : nowNs + HUNGER_NS;
  }
 
+    /** Something that all readers share sets its pace, though it is neither the disk nor the link. */
+    void markHungry(long nowNs) {
+        hungryUntilNs = nowNs + HUNGER_NS;
+    }
+
     /** Lets it ask for up to so many more bytes, if it must yield to another. */
     void allow(long bytes) {
         allowance = Math.min(leadBytes(), allowance + bytes);

@@ -45,7 +45,8 @@ public final class Sweeper implements Worker, AutoCloseable {
  private static final int YIELDING_RATIO = 8;
 
  private static final long PLAN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final long SILENT_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long FEED_TURN_NS = TimeUnit.MILLISECONDS.toNanos(50);
+ private static final long SILENT_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long LEAST_RUN_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(10);
     private static final Comparator<Rider> OLDEST_FIRST = Comparator.comparingLong(rider -> rider.position);
@@ -187,7 +188,8 @@ public final class Sweeper implements Worker, AutoCloseable {
             return false;
         }
         rider.seat = null;
-        rider.isListed.set(false);
+ rider.givesWay = false;
+ rider.isListed.set(false);
         return true;
     }
 
@@ -201,9 +203,13 @@ public final class Sweeper implements Worker, AutoCloseable {
             Sweep sweep = nowNs < rider.barredUntilNs ? null : sweepFor(rider);
             // All who queue behind a sweep that goes first leave together, whenever they came.
             rider.sinceNs = sweep != null && sweep.yields ? nowNs : rider.sinceNs;
-            if (sweep == null && nowNs >= rider.barredUntilNs) {
+            rider.givesWay = sweep != null && !sweep.covers(rider.position);
+ if (sweep == null && nowNs >= rider.barredUntilNs) {
                 stranded.add(rider);
-            } else if (sweep != null && sweep.covers(rider.position)) {
+            } else if (sweep != null && !rider.givesWay) {
+ if (rider.waitsForFeed && nowNs - rider.reportedNs < FEED_TURN_NS) {
+ sweep.markHungry(nowNs);
+ }
                 sweep.seniorNs = sweep.riders++ == 0 ? rider.sinceNs : Math.min(sweep.seniorNs, rider.sinceNs);
                 sweep.foremost = rider.position;
  rider.isSlow = !sweep.isHungry(nowNs);
