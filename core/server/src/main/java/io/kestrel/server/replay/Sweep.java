@@ -45,6 +45,7 @@ public final class Sweep implements AutoCloseable {
     // Of the present round of the sweeper's plan.
     int riders;
     long foremost;
+ long rearmost;
 
     /** When the rider came that has been late for longest. */
     long seniorNs;
@@ -67,6 +68,10 @@ public final class Sweep implements AutoCloseable {
     private long end;
     private long limit;
  private long allowance;
+ private long patienceNs;
+ private long advancedNs;
+ private static final boolean HOLDS = Boolean.getBoolean("sweep.holds");
+ private static final long MAX_PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
     private long hungryUntilNs;
     private long movedNs;
 
@@ -113,6 +118,8 @@ public final class Sweep implements AutoCloseable {
         limit = start;
         seniorNs = first.sinceNs;
         startedNs = nowNs;
+ advancedNs = nowNs;
+ patienceNs = MAX_PATIENCE_NS;
         movedNs = nowNs;
         hungryUntilNs = first.isSlow ? nowNs : nowNs + HUNGER_NS;
  }
@@ -130,6 +137,11 @@ public final class Sweep implements AutoCloseable {
     /** Returns false if it cannot go on. */
     boolean advance(long nowNs) {
         long wanted = Math.max(0, geometry.strideStart(foremost) + leadBytes() - limit);
+        long safe = Math.max(0, geometry.strideStart(rearmost) + ringBytes - limit);
+        boolean holds = HOLDS && wanted > safe && patienceNs > 0;
+        patienceNs = Math.min(MAX_PATIENCE_NS, patienceNs + (nowNs - advancedNs) / 4 - (holds ? nowNs - advancedNs : 0));
+        advancedNs = nowNs;
+        wanted = holds ? safe : wanted;
         long more = yields ? Math.min(wanted, geometry.strideStart(allowance)) : wanted;
         allowance = yields ? allowance - more : 0;
         limit += more;
