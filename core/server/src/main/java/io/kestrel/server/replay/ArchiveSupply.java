@@ -11,21 +11,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Fills a node's {@link Sweep} from its archive. The disk writes each stride straight into the ring. */
 public final class ArchiveSupply implements Sweep.Supply {
-    /** So many times the stream's rate. */
-    private static final int WANTED_SPEED = 3;
-
-    /** For the {@link TurnQueue}. */
-    volatile boolean gainsTooSlowly;
-
     private final ArchiveReader archive;
     private final Network network;
     private final TermBuffers terms;
     private final TermBuffers ring;
     private final int strideBytes;
     private final Queue<ReadRequest<Integer>> reads = new ArrayDeque<>();
-    private final long start;
- private final long firstCommit;
- private long end;
+    private long end;
 
     /** @param terms the node's own */
     public ArchiveSupply(ArchiveReader archive, Network network, TermBuffers terms, TermBuffers ring, long start) {
@@ -34,9 +26,7 @@ public final class ArchiveSupply implements Sweep.Supply {
         this.terms = terms;
         this.ring = ring;
         this.strideBytes = archive.geometry.strideBytes();
-        this.start = start;
- this.firstCommit = terms.commit();
- this.end = start;
+        this.end = start;
     }
 
     @Override
@@ -55,8 +45,7 @@ public final class ArchiveSupply implements Sweep.Supply {
                     new UnsafeBuffer(ring.ring().buffer(), ring.ring().offset(next), strideBytes);
             reads.add(archive.read(ReadClass.REPLAY, this, next, into, network));
         }
- gainsTooSlowly = end - start < WANTED_SPEED * (terms.commit() - firstCommit);
- return end;
+        return end;
     }
 
     @Override

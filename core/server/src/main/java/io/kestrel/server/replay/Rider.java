@@ -29,6 +29,8 @@ public final class Rider {
     // The sweeper's own.
     long position;
     long sinceNs;
+ long firstPosition;
+ long firstCommit;
     long barredUntilNs = Long.MIN_VALUE;
 
  /** Its last sweep had to wait for its riders, so nobody should wait for a sweep that starts with this one. */

@@ -41,7 +41,10 @@ public final class Sweeper implements Worker, AutoCloseable {
     /** Readers that come within this time count as having come together. Later ones cannot hold up the earlier, however many come. */
     private static final long BOARDING_NS = TimeUnit.SECONDS.toNanos(5);
 
-    /** A sweep that yields gets one byte for so many of the others'. */
+    /** So many times the stream's rate. */
+ private static final int WANTED_SPEED = 3;
+
+ /** A sweep that yields gets one byte for so many of the others'. */
  private static final int YIELDING_RATIO = 8;
 
  private static final long PLAN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -170,7 +173,9 @@ public final class Sweeper implements Worker, AutoCloseable {
         commit = terms.commit();
         for (Rider rider; (rider = arrivals.poll()) != null; riders.add(rider)) {
             rider.sinceNs = nowNs;
-        }
+ rider.firstPosition = rider.reportedPosition;
+ rider.firstCommit = commit;
+ }
         riders.removeIf(this::hasLeft);
         riders.sort(OLDEST_FIRST);
         seatAll();
@@ -255,8 +260,7 @@ public final class Sweeper implements Worker, AutoCloseable {
         int most = 0;
         for (int from = 0; from < stranded.size() - most; from++) {
             int crowd = crowdFrom(from);
-            // A lone reader that is sent its bytes would gain nothing from a ring.
-            if (crowd > most && (crowd > 1 || stranded.get(from).isLocal(nowNs))) {
+            if (crowd > most && (stranded.get(from).isLocal(nowNs) || (crowd > 1 && gainsTooSlowly(stranded.get(from))))) {
                 first = stranded.get(from);
                 most = crowd;
             }
@@ -275,6 +279,11 @@ public final class Sweeper implements Worker, AutoCloseable {
             least.stop();
         }
         return false;
+    }
+
+    /** Readers that are sent their bytes get a ring only if they need one, as it reads again what they have read ahead. */
+    private boolean gainsTooSlowly(Rider rider) {
+        return rider.position - rider.firstPosition < WANTED_SPEED * (commit - rider.firstCommit);
     }
 
     /** How many of the stranded a sweep would serve that started with that one. */

@@ -7,26 +7,25 @@ import java.util.Queue;
 import java.util.SequencedMap;
 
 /**
- * Requests that are taken from each owner in turn, so that one who asks for several at once gets no more. Sweeps together have every other
- * turn, or the readers that one has yet to reach would slow it to their own pace. One that gains too slowly on the stream has three in four. For any thread.
+ * Requests that are taken from each owner in turn, so that one who asks for several at once gets no more. Sweeps together have three turns in
+ * four, or the readers that one has yet to reach would slow it to their own pace. For any thread.
  */
 final class TurnQueue {
-    
+    private static final int TURNS_PER_ROUND = 4;
 
     private final SequencedMap<Object, Queue<ReadRequest<?>>> ofSweeps = new LinkedHashMap<>();
     private final SequencedMap<Object, Queue<ReadRequest<?>>> ofOthers = new LinkedHashMap<>();
     private int turn;
 
     synchronized void add(Object owner, ReadRequest<?> request) {
-        (owner instanceof ArchiveSupply ? ofSweeps : ofOthers)
+        (owner instanceof Sweep.Supply ? ofSweeps : ofOthers)
                 .computeIfAbsent(owner, _ -> new ArrayDeque<>())
                 .add(request);
     }
 
     /** There must be a request. */
     synchronized ReadRequest<?> remove() {
-        boolean isUrgent = !ofSweeps.isEmpty() && ((ArchiveSupply) ofSweeps.firstEntry().getKey()).gainsTooSlowly;
- turn = (turn + 1) % (isUrgent ? 4 : 2);
+        turn = (turn + 1) % TURNS_PER_ROUND;
         SequencedMap<Object, Queue<ReadRequest<?>>> byOwner =
                 ofOthers.isEmpty() || (turn > 0 && !ofSweeps.isEmpty()) ? ofSweeps : ofOthers;
         Map.Entry<Object, Queue<ReadRequest<?>>> next = byOwner.pollFirstEntry();
