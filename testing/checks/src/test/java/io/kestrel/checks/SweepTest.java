@@ -78,9 +78,7 @@ class SweepTest {
         requireCrowdLevelAfterOnePass();
     }
 
-    @OnManySeeds(seeds = 2, fastOn = 2)
-    @Test
-    void filteredReplaysOnARelaysHostShareOneCopyAndTheRelayStaysCurrent() {
+    @OnManySeeds(seeds = 2, fastOn = 2) @Test void filteredReplaysOnARelaysHostShareOneCopyAndTheRelayStaysCurrent() {
         Relay relay = startRelay();
         rig.hosts.forEach(node -> rig.fabric.throttle(node, host, 4 * STREAM_BYTES_PER_SECOND, 150_000));
         filter = Filter.client(1);
@@ -118,7 +116,7 @@ class SweepTest {
         List<Reader> quick = crowd(20, 10 * SECOND);
 
         // The slow ones take a third of the disk.
- requireLevelWithin(12 * SECOND, quick);
+ requireLevelWithin(18 * SECOND, quick);
 
         assertThat(slow).noneMatch(Reader::isLevel).allMatch(reader -> reader.next > reader.first);
         slow.forEach(reader -> reader.restNs = 0);
@@ -184,7 +182,7 @@ class SweepTest {
         long startNs = rig.world.nowNs();
         boolean isLevel = rig.world.runUntil(() -> readers.stream().allMatch(Reader::isLevel), 3 * limitNs);
         long tookNs = rig.world.nowNs() - startNs;
-        assertThat(isLevel).isTrue();
+assertThat(isLevel).isTrue();
         speed(() -> assertThat(tookNs).isLessThanOrEqualTo(limitNs));
     }
 

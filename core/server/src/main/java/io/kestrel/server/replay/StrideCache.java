@@ -102,6 +102,10 @@ public final class StrideCache {
         private long askedNs = NONE;
         private long restsUntilNs = Long.MIN_VALUE;
  private long servedStride;
+
+ /** It grows with each stride, since a new reader may want little, or join a sweep. */
+ private int readAhead;
+
  private Slot last;
         private Partition lastPartition;
 
@@ -149,7 +153,8 @@ public final class StrideCache {
                 slot.firstUsedNs = nowNs;
                 slot.isAwaited = false;
                 slot.sliceEndsNs = nowNs + SLICE_NS;
-                partition.readAhead(stride, this, nowNs);
+                readAhead = Math.min(READ_AHEAD, readAhead + 1);
+ partition.readAhead(stride, this, nowNs);
             } else if (slot.hasFailed() && nowNs >= slot.sliceEndsNs) {
                 slot.stride = NONE;
                 return null;
@@ -283,7 +288,7 @@ public final class StrideCache {
         }
 
         void readAhead(long from, Ticket reader, long nowNs) {
-            for (int ahead = 1; ahead <= (this == ofPeers ? CATCH_UP_READ_AHEAD : READ_AHEAD); ahead++) {
+            for (int ahead = 1; ahead <= (this == ofPeers ? CATCH_UP_READ_AHEAD : reader.readAhead); ahead++) {
                 long stride = from + (long) ahead * geometry.strideBytes();
                 if (stride >= terms.floor() || this == ofRiders || reader.rider.givesWay || !queue.isEmpty()
                         || (find(stride) == null && !load(stride, reader, true, nowNs))) {

@@ -26,7 +26,10 @@ public final class Sweep implements AutoCloseable {
     /** About when a reader gives up a source of its own that supplies nothing. */
     private static final long STALL_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-    /** The longest that a reader is asked to wait for a sweep. */
+    /** A node lets a new flow take more of its link only step by step. */
+ private static final long GATHERS_SPEED_NS = TimeUnit.SECONDS.toNanos(3);
+
+ /** The longest that a reader is asked to wait for a sweep. */
     private static final long WAIT_NS = TimeUnit.SECONDS.toNanos(5);
 
     /** Fills a ring from one position on. It never blocks. */
@@ -193,7 +196,7 @@ public final class Sweep implements AutoCloseable {
     /** Whether it will soon come to that position, at its speed so far. One that has only just started has no speed to go by. */
     boolean reachesSoon(long position, long nowNs) {
         long ranNs = nowNs - startedNs;
-        return ranNs < HUNGER_NS || (double) (position - end) * ranNs <= (double) (end - start) * WAIT_NS;
+        return ranNs < GATHERS_SPEED_NS || (double) (position - end) * ranNs <= (double) (end - start) * WAIT_NS;
     }
 
     /** After the threads that fill the ring have stopped. */

@@ -51,7 +51,10 @@ public final class Sweeper implements Worker, AutoCloseable {
     private static final long FEED_TURN_NS = TimeUnit.MILLISECONDS.toNanos(50);
  private static final long SILENT_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long LEAST_RUN_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(10);
+    /** Long enough for a reader to try its other sources. */
+ private static final long BARRED_NS = TimeUnit.SECONDS.toNanos(4);
+
+ private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(10);
     private static final Comparator<Rider> OLDEST_FIRST = Comparator.comparingLong(rider -> rider.position);
 
     volatile long plannedNs;
@@ -316,7 +319,7 @@ public final class Sweeper implements Worker, AutoCloseable {
     private void giveUp(Sweep sweep) {
         for (Rider rider : riders) {
             if (rider.seat == sweep && sweep.covers(rider.position)) {
-                rider.barredUntilNs = nowNs + RETRY_NS;
+                rider.barredUntilNs = nowNs + BARRED_NS;
                 rider.seat = null;
             }
         }
