@@ -263,7 +263,7 @@ public final class Sweeper implements Worker, AutoCloseable {
         int most = 0;
         for (int from = 0; from < stranded.size() - most; from++) {
             int crowd = crowdFrom(from);
-            if (crowd > most && (stranded.get(from).isLocal(nowNs) || (crowd > 1 && gainsTooSlowly(stranded.get(from))))) {
+            if (crowd > most && (stranded.get(from).isLocal(nowNs) || (riders.size() > 1 && gainsTooSlowly(stranded.get(from))))) {
                 first = stranded.get(from);
                 most = crowd;
             }
