@@ -48,7 +48,6 @@ public final class Sweep implements AutoCloseable {
     // Of the present round of the sweeper's plan.
     int riders;
     long foremost;
- long rearmost;
 
     /** When the rider came that has been late for longest. */
     long seniorNs;
@@ -71,10 +70,6 @@ public final class Sweep implements AutoCloseable {
     private long end;
     private long limit;
  private long allowance;
- private long patienceNs;
- private long advancedNs;
- private static final boolean HOLDS = Boolean.getBoolean("sweep.holds");
- private static final long MAX_PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
     private long hungryUntilNs;
     private long movedNs;
 
@@ -121,8 +116,6 @@ public final class Sweep implements AutoCloseable {
         limit = start;
         seniorNs = first.sinceNs;
         startedNs = nowNs;
- advancedNs = nowNs;
- patienceNs = MAX_PATIENCE_NS;
         movedNs = nowNs;
         hungryUntilNs = first.isSlow ? nowNs : nowNs + HUNGER_NS;
  }
@@ -140,11 +133,6 @@ public final class Sweep implements AutoCloseable {
     /** Returns false if it cannot go on. */
     boolean advance(long nowNs) {
         long wanted = Math.max(0, geometry.strideStart(foremost) + leadBytes() - limit);
-        long safe = Math.max(0, geometry.strideStart(rearmost) + ringBytes - limit);
-        boolean holds = HOLDS && wanted > safe && patienceNs > 0;
-        patienceNs = Math.min(MAX_PATIENCE_NS, patienceNs + (nowNs - advancedNs) / 4 - (holds ? nowNs - advancedNs : 0));
-        advancedNs = nowNs;
-        wanted = holds ? safe : wanted;
         long more = yields ? Math.min(wanted, geometry.strideStart(allowance)) : wanted;
         allowance = yields ? allowance - more : 0;
         limit += more;

@@ -218,8 +218,7 @@ public final class Sweeper implements Worker, AutoCloseable {
  if (rider.waitsForFeed && nowNs - rider.reportedNs < FEED_TURN_NS) {
  sweep.markHungry(nowNs);
  }
-                sweep.rearmost = sweep.riders == 0 ? rider.position : sweep.rearmost;
- sweep.seniorNs = sweep.riders++ == 0 ? rider.sinceNs : Math.min(sweep.seniorNs, rider.sinceNs);
+                sweep.seniorNs = sweep.riders++ == 0 ? rider.sinceNs : Math.min(sweep.seniorNs, rider.sinceNs);
                 sweep.foremost = rider.position;
  rider.isSlow = !sweep.isHungry(nowNs);
                 rider.seat = sweep;
