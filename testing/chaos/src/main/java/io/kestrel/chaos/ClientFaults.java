@@ -35,7 +35,7 @@ record ClientFaults(Scene scene, Rig rig, Trial trial) {
         Settings settings = rig.cluster.settings();
         CompletableFuture<Long> release = new CompletableFuture<>();
         // Those of shared memory come back together, in one sweep.
- List<CompletableFuture<Void>> stalled = Stream.of(Via.SHM, Via.AUTO, Via.AUTO, Via.UDP)
+        List<CompletableFuture<Void>> stalled = Stream.of(Via.SHM, Via.AUTO, Via.AUTO, Via.UDP)
                 .map(via -> trial.audience.stall(via, release))
                 .toList();
         try {

@@ -5,7 +5,6 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.client.Cluster;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
@@ -50,7 +49,11 @@ class SweepTest {
 
     SweepTest() {
         new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1)).steady(1, 4000, 4 * MS);
-        rig.subscribe(rig.outside.start("witness"), From.LIVE, Subscriber.Options.DEFAULTS, message -> positions.addLong(message.position()));
+        rig.subscribe(
+                rig.outside.start("witness"),
+                From.LIVE,
+                Subscriber.Options.DEFAULTS,
+                message -> positions.addLong(message.position()));
     }
 
     @OnManySeeds(seeds = 2, fastOn = 2)
@@ -78,7 +81,9 @@ class SweepTest {
         requireCrowdLevelAfterOnePass();
     }
 
-    @OnManySeeds(seeds = 2, fastOn = 2) @Test void filteredReplaysOnARelaysHostShareOneCopyAndTheRelayStaysCurrent() {
+    @OnManySeeds(seeds = 2, fastOn = 2)
+    @Test
+    void filteredReplaysOnARelaysHostShareOneCopyAndTheRelayStaysCurrent() {
         Relay relay = startRelay();
         rig.hosts.forEach(node -> rig.fabric.throttle(node, host, 4 * STREAM_BYTES_PER_SECOND, 150_000));
         filter = Filter.client(1);
@@ -86,9 +91,9 @@ class SweepTest {
         List<Reader> crowd = crowd(20, 8 * SECOND);
 
         for (int i = 0; i < 60; i++) {
-            rig.world.runFor(100 * MS); 
+            rig.world.runFor(100 * MS);
             // The node's probe of the link's rate can cost it 200 ms, once.
- speed(() -> assertThat(commit() - relay.commit()).isLessThan(STREAM_BYTES_PER_SECOND / 2));
+            speed(() -> assertThat(commit() - relay.commit()).isLessThan(STREAM_BYTES_PER_SECOND / 2));
         }
 
         requireLevelWithin(4 * SECOND, crowd);
@@ -116,7 +121,7 @@ class SweepTest {
         List<Reader> quick = crowd(20, 10 * SECOND);
 
         // The slow ones take a third of the disk.
- requireLevelWithin(18 * SECOND, quick);
+        requireLevelWithin(18 * SECOND, quick);
 
         assertThat(slow).noneMatch(Reader::isLevel).allMatch(reader -> reader.next > reader.first);
         slow.forEach(reader -> reader.restNs = 0);
@@ -161,7 +166,7 @@ class SweepTest {
         Reader other = new Reader(20 * SECOND);
         rig.await("the sweep is under way", () -> count(Counter.SWEPT_BYTES) > 2 * SEGMENT_BYTES);
 
- rig.revoke(revoked.key);
+        rig.revoke(revoked.key);
         rig.world.runFor(SECOND);
         int next = revoked.next;
 
@@ -172,8 +177,9 @@ class SweepTest {
     private void requireCrowdLevelAfterOnePass() {
         rig.world.runFor(10 * SECOND);
 
-        // At three times the stream's rate the oldest is level after 5 s. Each also reads a stride before it has a seat.
- requireLevelWithin(6 * SECOND, crowd(50, 10 * SECOND));
+        // At three times the stream's rate the oldest is level after 5 s. Each also reads a stride before it has a
+        // seat.
+        requireLevelWithin(6 * SECOND, crowd(50, 10 * SECOND));
 
         speed(() -> assertThat(count(Counter.REPLAY_BYTES_READ)).isLessThan(commit() * 2));
     }
@@ -182,11 +188,11 @@ class SweepTest {
         long startNs = rig.world.nowNs();
         boolean isLevel = rig.world.runUntil(() -> readers.stream().allMatch(Reader::isLevel), 3 * limitNs);
         long tookNs = rig.world.nowNs() - startNs;
-assertThat(isLevel).isTrue();
+        assertThat(isLevel).isTrue();
         speed(() -> assertThat(tookNs).isLessThanOrEqualTo(limitNs));
     }
 
-    /** Spread evenly over the later half of that time, and back to its start. */
+    /** The oldest is so late, and the others are spread evenly down to a fifth of that. */
     private List<Reader> crowd(int readers, long oldestNs) {
         return IntStream.range(0, readers)
                 .mapToObj(i -> new Reader(oldestNs - oldestNs * i * 4 / 5 / readers))
@@ -214,7 +220,9 @@ assertThat(isLevel).isTrue();
     }
 
     private long count(Counter counter) {
-        return Arrays.stream(rig.nodes).mapToLong(node -> node.counters().get(counter)).sum();
+        return Arrays.stream(rig.nodes)
+                .mapToLong(node -> node.counters().get(counter))
+                .sum();
     }
 
     private final class Reader {
@@ -227,7 +235,6 @@ assertThat(isLevel).isTrue();
         /** After a poll, it rests for so long for each message. */
         long restNs;
 
-        
         private long restsUntilNs;
 
         Reader(long lateNs) {
@@ -236,12 +243,13 @@ assertThat(isLevel).isTrue();
             Program program = host.start("subscriber");
             Network network = program.host().networks().get();
             Subscriber.Options options = new Subscriber.Options(via, List.of(feed)).with(filter);
-            Subscriber subscriber = new Subscriber(program.host(), network, rig.cluster, key, From.position(positions.getLong(first)), options);
+            Subscriber subscriber = new Subscriber(
+                    program.host(), network, rig.cluster, key, From.position(positions.getLong(first)), options);
             Rig.run(program, network, () -> {
                 if (rig.world.nowNs() >= restsUntilNs) {
                     int before = next;
                     subscriber.poll(this::onMessage);
-                    restsUntilNs = rig.world.nowNs() + (next - before)  * restNs;
+                    restsUntilNs = rig.world.nowNs() + (next - before) * restNs;
                 }
             });
         }

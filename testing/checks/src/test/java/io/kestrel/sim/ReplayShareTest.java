@@ -34,7 +34,8 @@ class ReplayShareTest {
         busy.stop(true);
         stage.gateway.stop(true);
         stage.venue.await("nobody replays", 60 * SECOND, () -> stage.reader.position() >= stage.venue.chronicle.end());
-        // That reader may have used up the node's burst, which covers the parts of their first strides that new readers skip.
+        // That reader may have used up the node's burst, which covers the parts of their first strides that new readers
+        // skip.
         stage.world.runFor(SECOND);
     }
 

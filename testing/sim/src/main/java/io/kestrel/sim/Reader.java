@@ -80,11 +80,14 @@ abstract class Reader extends Actor {
     static List<Reader> startLateCrowd(Venue venue) {
         RandomStream random = venue.world.stream("late crowd");
         List<Entry> entries = venue.chronicle.entries();
-        Machine host = venue.relays.length > 0 && random.chance(0.5) ? venue.clientHosts.getFirst() : random.oneOf(venue.members).machine;
+        Machine host = venue.relays.length > 0 && random.chance(0.5)
+                ? venue.clientHosts.getFirst()
+                : random.oneOf(venue.members).machine;
         List<Reader> crowd = new ArrayList<>();
         for (int left = entries.isEmpty() ? 0 : 2 + random.nextInt(3); left > 0; left--) {
             Subscriber.Options options = new Subscriber.Options(random.chance(0.7) ? Via.AUTO : Via.UDP, List.of());
-            From from = From.position(entries.get(random.nextInt(1 + entries.size() / 2)).position());
+            From from = From.position(
+                    entries.get(random.nextInt(1 + entries.size() / 2)).position());
             crowd.add(start(venue, host, from, options.with(anyFilter(venue))));
         }
         return crowd;

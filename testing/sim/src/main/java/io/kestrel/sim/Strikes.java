@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 
 /** What each kind of {@link Fault} does in a random run: it draws how hard and how long, and on whom else. */
 final class Strikes {
- private static final int MAX_READERS = 6;
+    private static final int MAX_READERS = 6;
 
     private static final int MAX_DISK_STEPS = 60;
     /** A node has about ten workers, so a strike holds one or two. */
@@ -200,7 +200,8 @@ final class Strikes {
         /** Some of a late crowd stall in mid-sweep, so that the others lap them. */
         private void restartReader() {
             crowd.restartReader();
-            for (Reader reader : venue.readers.size() < MAX_READERS ? Reader.startLateCrowd(venue) : List.<Reader>of()) {
+            for (Reader reader :
+                    venue.readers.size() < MAX_READERS ? Reader.startLateCrowd(venue) : List.<Reader>of()) {
                 if (coin()) {
                     long durationNs = duration();
                     faults.later(random.spread(MS, 100 * MS), () -> faults.pause(reader.program, durationNs));

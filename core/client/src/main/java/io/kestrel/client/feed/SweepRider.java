@@ -46,8 +46,8 @@ final class SweepRider implements AutoCloseable {
     private long lookDueNs = Long.MIN_VALUE;
     private long dueNs;
 
- /** Until then it waits to hear every source on this host, so that none makes a ring in vain. */
- private long choiceDueNs = Long.MAX_VALUE;
+    /** Until then it waits to hear every source on this host, so that none makes a ring in vain. */
+    private long choiceDueNs = Long.MAX_VALUE;
 
     SweepRider(Host host, Supplier<List<Long>> mapped, SourceMonitor monitor, LongFunction<FeedSource> opener) {
         this.host = host;
@@ -111,7 +111,7 @@ final class SweepRider implements AutoCloseable {
     private void ask(long position, long nowNs) {
         if (ring == null && nowNs >= lookDueNs) {
             lookDueNs = nowNs + LOOK_GAP_NS;
- choiceDueNs = Math.min(choiceDueNs, nowNs + SourceSelector.SILENCE_NS);
+            choiceDueNs = Math.min(choiceDueNs, nowNs + SourceSelector.SILENCE_NS);
             findLocalSources();
         }
         FeedSource best = ring != null && maySweep(source) ? source : choose(position, nowNs);
@@ -142,7 +142,9 @@ final class SweepRider implements AutoCloseable {
                 return null;
             }
             boolean mayHaveIt = other.has(Feeds.RELAY) || other.holds(position);
-            if (maySweep(other) && mayHaveIt && (other.has(Feeds.CURRENT) || other == selector.active())) {
+            if (maySweep(other)
+                    && mayHaveIt
+                    && (other.has(Feeds.CURRENT | Feeds.RELAY) || other == selector.active())) {
                 boolean isAlike = best != null && other.has(Feeds.RELAY) == best.has(Feeds.RELAY);
                 best = best == null || (isAlike ? other.address < best.address : best.has(Feeds.RELAY)) ? other : best;
             }

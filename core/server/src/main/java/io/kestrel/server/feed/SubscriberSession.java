@@ -69,8 +69,8 @@ final class SubscriberSession {
 
     private boolean isStandby;
 
- /** If it has a relay's key: it is not that relay's live copy, which says where it listens. */
- private boolean isSweep;
+    /** If it has a relay's key: it is not that relay's live copy, which says where it listens. */
+    private boolean isSweep;
 
     /** As a standby, a relay or a filtered reader has measured it; 0 for any other reader. */
     private long leastRoundTripNs;
@@ -150,7 +150,9 @@ final class SubscriberSession {
             return TrafficClass.CATCH_UP;
         }
         boolean trails = sent() < feed.meter.recentFrom();
-        return trails && !session.grant().keepsCopy() ? TrafficClass.BULK : nowNs < joinedNs || (trails && isSweep) ? TrafficClass.JOINING : TrafficClass.LIVE;
+        return trails && !session.grant().keepsCopy()
+                ? TrafficClass.BULK
+                : nowNs < joinedNs || (trails && isSweep) ? TrafficClass.JOINING : TrafficClass.LIVE;
     }
 
     /** Whether it could use a turn, though nothing may come to say so. */
@@ -189,7 +191,7 @@ final class SubscriberSession {
             readPosition = demand.reportsPosition() != 0 ? demand.readPosition() : -1;
             // A reader of shared memory asks for no bytes, and is listed by its page.
             isSweep = !isPeer && demand.relayAddress() == 0;
- listing.onReport(flowing ? readPosition : -1, demand.relayAddress(), atNs);
+            listing.onReport(flowing ? readPosition : -1, demand.relayAddress(), atNs);
         }
         if (demand.flow() == sender.flow() && flowing) {
             repairs.spend(-sender.onDemand(demand, feed.subscriberSessions.windowBytesFor(this)));

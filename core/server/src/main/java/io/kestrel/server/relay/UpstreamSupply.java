@@ -13,14 +13,14 @@ final class UpstreamSupply implements Sweep.Supply {
     private final Upstream upstream;
     private final TermBuffers terms;
     private final Chain chain;
- private final int windowBytes;
+    private final int windowBytes;
 
     UpstreamSupply(Upstream upstream, Geometry geometry, TermBuffers terms, long start, long nowNs) {
         this.upstream = upstream;
         this.terms = terms;
         this.chain = new Chain(geometry);
         this.windowBytes = RelayReceiver.windowBytes(geometry);
- chain.startAt(start);
+        chain.startAt(start);
         upstream.markAsSweep();
         upstream.keepToStream(terms.streamId());
         upstream.keepTo(terms.historyId());
@@ -29,8 +29,7 @@ final class UpstreamSupply implements Sweep.Supply {
 
     @Override
     public long fill(long limit, long nowNs) {
-        long end =
-                upstream.isFarFromSource() ? limit : Math.min(limit, chain.position() + windowBytes);
+        long end = upstream.isFarFromSource() ? limit : Math.min(limit, chain.position() + windowBytes);
         terms.reserve(end);
         upstream.poll(end, nowNs);
         Ring ring = terms.ring();

@@ -29,12 +29,13 @@ public final class Rider {
     // The sweeper's own.
     long position;
     long sinceNs;
- long firstPosition;
- long firstCommit;
+    long firstPosition;
+    long firstCommit;
     long barredUntilNs = Long.MIN_VALUE;
+    long barredAt = -1;
 
- /** Its last sweep had to wait for its riders, so nobody should wait for a sweep that starts with this one. */
- boolean isSlow;
+    /** Its last sweep had to wait for its riders, so nobody should wait for a sweep that starts with this one. */
+    boolean isSlow;
 
     private final Sweeper sweeper;
 

@@ -1,6 +1,7 @@
 package io.kestrel.server.replay;
 
 import io.kestrel.archive.StreamReader;
+import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.disk.DiskScheduler;
@@ -49,10 +50,10 @@ public final class StrideCache {
 
     /** One stride, loading or loaded. */
     public static final class Slot {
-
         public final UnsafeBuffer bytes;
 
         private long stride;
+        private long history;
         private ReadRequest<Integer> request;
         private Ticket reader;
         private boolean isAwaited;
@@ -91,38 +92,36 @@ public final class StrideCache {
         public final Rider rider = archive.sweeper.newRider();
 
         private final Partition home;
- private final boolean mayRide;
+        private final boolean mayRide;
 
- /** The ring of the sweep that has what it last asked for, or null. */
- private TermBuffers sweep;
+        /** The ring of the sweep that has what it last asked for, or null. */
+        private TermBuffers sweep;
 
         private Partition queuedAt;
         private long wanted;
         private long received;
         private long askedNs = NONE;
         private long restsUntilNs = Long.MIN_VALUE;
- private long servedStride;
+        private long servedStride;
 
- /** It grows with each stride, since a new reader may want little, or join a sweep. */
- private int readAhead;
-
- private Slot last;
+        private Slot last;
         private Partition lastPartition;
 
         private Ticket(Partition home, boolean mayRide) {
- this.home = home;
- this.mayRide = mayRide;
+            this.home = home;
+            this.mayRide = mayRide;
         }
 
-        /** Null until the stride has been read, or has failed to be.  */
+        /** Null until the stride has been read, or has failed to be. */
         public Slot get(long stride, boolean isCold, long nowNs) {
             rider.waitsForFeed = idleNs < nowNs - SLICE_NS;
- sweep = mayRide ? rider.ringFor(stride, terms.historyId(), nowNs) : null;
+            sweep = mayRide ? rider.ringFor(stride, terms.historyId(), nowNs) : null;
             boolean isNext = stride > servedStride;
-            boolean rests = rider.waitsForFeed && rider.givesWay && isNext && nowNs < restsUntilNs;
+            boolean rests =
+                    home == ofSubscribers && rider.waitsForFeed && rider.givesWay && isNext && nowNs < restsUntilNs;
             if (rests || (sweep != null && sweep.commit() < stride + geometry.strideBytes())) {
- leaveQueue();
- return null;
+                leaveQueue();
+                return null;
             }
             Partition partition = sweep != null ? ofRiders : isCold ? cold : home;
             if (askedNs == NONE) {
@@ -147,14 +146,14 @@ public final class StrideCache {
                 return null;
             }
             servedStride = stride;
- restsUntilNs = isNext ? nowNs + REST_NS : restsUntilNs;
- if (!slot.wasUsed) {
+            restsUntilNs = isNext ? nowNs + REST_NS : restsUntilNs;
+            if (!slot.wasUsed) {
                 slot.wasUsed = true;
                 slot.firstUsedNs = nowNs;
                 slot.isAwaited = false;
                 slot.sliceEndsNs = nowNs + SLICE_NS;
-                readAhead = Math.min(READ_AHEAD, readAhead + 1);
- partition.readAhead(stride, this, nowNs);
+
+                partition.readAhead(stride, this, nowNs);
             } else if (slot.hasFailed() && nowNs >= slot.sliceEndsNs) {
                 slot.stride = NONE;
                 return null;
@@ -207,30 +206,33 @@ public final class StrideCache {
     private final Network network;
     private final TermBuffers terms;
     private final Geometry geometry;
+    private final Chain chain;
 
     // Peers and relays must not queue behind a crowd, nor may reads that wait for the store take every slot.
     private final Partition ofPeers = new Partition();
     private final Partition ofRelays = new Partition();
     private final Partition ofSubscribers = new Partition();
     private final Partition ofRiders = new Partition();
- private final Partition cold = new Partition();
+    private final Partition cold = new Partition();
 
     private final Partition[] partitions = {ofPeers, ofRelays, ofRiders, ofSubscribers, cold};
 
     private long idleNs;
 
- public StrideCache(Host host, ArchiveReader archive, Network network, TermBuffers terms, Geometry geometry) {
+    public StrideCache(Host host, ArchiveReader archive, Network network, TermBuffers terms, Geometry geometry) {
         this.host = host;
         this.archive = archive;
         this.network = network;
         this.terms = terms;
         this.geometry = geometry;
+        this.chain = new Chain(geometry);
     }
 
     /** An operator's key takes nothing from a sweep, since an audit must be shown the disk as it is. */
     public Ticket ticket(Grant grant) {
-        return new Ticket(grant.role() == Grant.Role.NODE ? ofPeers : grant.keepsCopy() ? ofRelays : ofSubscribers,
-          grant.role() != Grant.Role.NODE && grant.role() != Grant.Role.ADMIN);
+        return new Ticket(
+                grant.role() == Grant.Role.NODE ? ofPeers : grant.keepsCopy() ? ofRelays : ofSubscribers,
+                grant.role() != Grant.Role.NODE && grant.role() != Grant.Role.ADMIN);
     }
 
     /** No commit waits for a standby, so it reads as a relay does, with what the log's writes leave. */
@@ -239,8 +241,8 @@ public final class StrideCache {
     }
 
     /** Gives free slots to those that have waited longest. It is called after each of the feed's cycles. */
- public void serve(boolean wasIdle, long nowNs) {
- idleNs = wasIdle ? nowNs : idleNs;
+    public void serve(boolean wasIdle, long nowNs) {
+        idleNs = wasIdle ? nowNs : idleNs;
         for (Partition partition : partitions) {
             for (Ticket first; (first = partition.queue.peek()) != null; first.leaveQueue()) {
                 if (partition.find(first.wanted) == null && !partition.load(first.wanted, first, false, nowNs)) {
@@ -250,14 +252,16 @@ public final class StrideCache {
         }
     }
 
-    /** Returns false if the sweep has gone on meanwhile. */
+    /** Returns false if the sweep has gone on meanwhile, or its memory is damaged. */
     private boolean copyFromSweep(TermBuffers sweep, long stride, UnsafeBuffer into) {
+        chain.startAt(stride);
         long restarts = sweep == null ? 0 : sweep.restarts();
         return sweep != null
                 && sweep.commit() >= stride + into.capacity()
                 && sweep.copy(stride, into, 0, into.capacity())
                 && sweep.historyId() == terms.historyId()
-                && sweep.restarts() == restarts;
+                && sweep.restarts() == restarts
+                && chain.extendThrough(into, 0, into.capacity());
     }
 
     private final class Partition {
@@ -270,7 +274,7 @@ public final class StrideCache {
 
         Slot find(long stride) {
             for (int i = 0; i < slots.size(); i++) {
-                if (slots.get(i).stride == stride) {
+                if (slots.get(i).stride == stride && slots.get(i).history == terms.historyId()) {
                     return slots.get(i);
                 }
             }
@@ -288,9 +292,12 @@ public final class StrideCache {
         }
 
         void readAhead(long from, Ticket reader, long nowNs) {
-            for (int ahead = 1; ahead <= (this == ofPeers ? CATCH_UP_READ_AHEAD : reader.readAhead); ahead++) {
+            for (int ahead = 1; ahead <= (this == ofPeers ? CATCH_UP_READ_AHEAD : READ_AHEAD); ahead++) {
                 long stride = from + (long) ahead * geometry.strideBytes();
-                if (stride >= terms.floor() || this == ofRiders || reader.rider.givesWay || !queue.isEmpty()
+                if (stride >= terms.floor()
+                        || this == ofRiders
+                        || (this != ofRelays && reader.rider.givesWay)
+                        || !queue.isEmpty()
                         || (find(stride) == null && !load(stride, reader, true, nowNs))) {
                     return;
                 }
@@ -316,14 +323,21 @@ public final class StrideCache {
             }
 
             slot.stride = stride;
+            slot.history = terms.historyId();
             slot.reader = reader;
             slot.isAwaited = !queue.isEmpty();
             slot.wasUsed = false;
             slot.wasReadAhead = isReadAhead;
             slot.touchedNs = nowNs;
             slot.sliceEndsNs = NONE;
-            slot.request = this == ofRiders && copyFromSweep(reader.sweep, stride, slot.bytes) ? ReadRequest.done(geometry.strideBytes()) : archive.read(
-                    this == ofPeers ? ReadClass.CATCH_UP : ReadClass.REPLAY, reader, stride, slot.bytes, network);
+            slot.request = this == ofRiders && copyFromSweep(reader.sweep, stride, slot.bytes)
+                    ? ReadRequest.done(geometry.strideBytes())
+                    : archive.read(
+                            this == ofPeers ? ReadClass.CATCH_UP : ReadClass.REPLAY,
+                            reader,
+                            stride,
+                            slot.bytes,
+                            network);
             return true;
         }
     }

@@ -27,9 +27,9 @@ public final class Sweep implements AutoCloseable {
     private static final long STALL_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     /** A node lets a new flow take more of its link only step by step. */
- private static final long GATHERS_SPEED_NS = TimeUnit.SECONDS.toNanos(3);
+    private static final long GATHERS_SPEED_NS = TimeUnit.SECONDS.toNanos(3);
 
- /** The longest that a reader is asked to wait for a sweep. */
+    /** The longest that a reader is asked to wait for a sweep. */
     private static final long WAIT_NS = TimeUnit.SECONDS.toNanos(5);
 
     /** Fills a ring from one position on. It never blocks. */
@@ -54,8 +54,8 @@ public final class Sweep implements AutoCloseable {
 
     long startedNs;
 
- /** It gets only a small part of the disk or link, as one that is ahead goes first. */
- boolean yields;
+    /** It gets only a small part of the disk or link, as one that is ahead goes first. */
+    boolean yields;
 
     private final Memory memory;
     private final String name;
@@ -69,7 +69,7 @@ public final class Sweep implements AutoCloseable {
     private long start;
     private long end;
     private long limit;
- private long allowance;
+    private long allowance;
     private long hungryUntilNs;
     private long movedNs;
 
@@ -96,8 +96,8 @@ public final class Sweep implements AutoCloseable {
     void prepare() {
         if (shared == null) {
             shared = new SharedTerms(memory, name, geometry.strideBytes(), ringBytes / geometry.strideBytes());
- ring().restartAt(Long.MAX_VALUE);
- }
+            ring().restartAt(Long.MAX_VALUE);
+        }
     }
 
     void start(
@@ -108,17 +108,17 @@ public final class Sweep implements AutoCloseable {
         ring.setStreamId(streamId);
         ring.setHistory(history);
         supply = supplies.apply(ring, start);
- ring.restartAt(start);
+        ring.restartAt(start);
         commitTimes = new CommitTimeCache(supply.commitTimes());
         isRunning = true;
- yields = false;
+        yields = false;
         end = start;
         limit = start;
         seniorNs = first.sinceNs;
         startedNs = nowNs;
         movedNs = nowNs;
         hungryUntilNs = first.isSlow ? nowNs : nowNs + HUNGER_NS;
- }
+    }
 
     /** Something that all readers share sets its pace, though it is neither the disk nor the link. */
     void markHungry(long nowNs) {
@@ -148,7 +148,8 @@ public final class Sweep implements AutoCloseable {
         }
         boolean isShort = end - foremost < leadBytes() / 2;
         // A new ring is empty, however slow its riders are.
- hungryUntilNs = isShort && (isHungry(nowNs) || foremost - start >= leadBytes()) ? nowNs + HUNGER_NS : hungryUntilNs;
+        hungryUntilNs =
+                isShort && (isHungry(nowNs) || foremost - start >= leadBytes()) ? nowNs + HUNGER_NS : hungryUntilNs;
         movedNs = isShort && end < limit ? movedNs : nowNs;
         return filled >= 0 && nowNs - movedNs < STALL_NS;
     }

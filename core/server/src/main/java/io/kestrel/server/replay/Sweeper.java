@@ -42,19 +42,18 @@ public final class Sweeper implements Worker, AutoCloseable {
     private static final long BOARDING_NS = TimeUnit.SECONDS.toNanos(5);
 
     /** So many times the stream's rate. */
- private static final int WANTED_SPEED = 3;
+    private static final int WANTED_SPEED = 3;
 
- /** A sweep that yields gets one byte for so many of the others'. */
- private static final int YIELDING_RATIO = 8;
+    /** A sweep that yields gets one byte for so many of the others'. */
+    private static final int YIELDING_RATIO = 8;
 
- private static final long PLAN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long PLAN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long FEED_TURN_NS = TimeUnit.MILLISECONDS.toNanos(50);
- private static final long SILENT_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SILENT_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long LEAST_RUN_NS = TimeUnit.SECONDS.toNanos(1);
-    /** Long enough for a reader to try its other sources. */
- private static final long BARRED_NS = TimeUnit.SECONDS.toNanos(4);
+    private static final long BARRED_NS = TimeUnit.SECONDS.toNanos(1);
 
- private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(10);
     private static final Comparator<Rider> OLDEST_FIRST = Comparator.comparingLong(rider -> rider.position);
 
     volatile long plannedNs;
@@ -155,7 +154,9 @@ public final class Sweeper implements Worker, AutoCloseable {
     private long advance(Sweep sweep) {
         sweep.yields = false;
         for (Sweep other : sweeps) {
-            sweep.yields |= other.end() > sweep.end() && other.isHungry(nowNs) && !isAwaited(sweep, other.end(), other.seniorNs);
+            sweep.yields |= other.end() > sweep.end()
+                    && other.isHungry(nowNs)
+                    && !isAwaited(sweep, other.end(), other.seniorNs);
         }
         long before = sweep.end();
         if (!sweep.advance(nowNs)) {
@@ -176,9 +177,9 @@ public final class Sweeper implements Worker, AutoCloseable {
         commit = terms.commit();
         for (Rider rider; (rider = arrivals.poll()) != null; riders.add(rider)) {
             rider.sinceNs = nowNs;
- rider.firstPosition = rider.reportedPosition;
- rider.firstCommit = commit;
- }
+            rider.firstPosition = rider.reportedPosition;
+            rider.firstCommit = commit;
+        }
         riders.removeIf(this::hasLeft);
         riders.sort(OLDEST_FIRST);
         seatAll();
@@ -196,8 +197,8 @@ public final class Sweeper implements Worker, AutoCloseable {
             return false;
         }
         rider.seat = null;
- rider.givesWay = false;
- rider.isListed.set(false);
+        rider.givesWay = false;
+        rider.isListed.set(false);
         return true;
     }
 
@@ -208,19 +209,20 @@ public final class Sweeper implements Worker, AutoCloseable {
         }
         for (int i = 0; i < riders.size(); i++) {
             Rider rider = riders.get(i);
-            Sweep sweep = nowNs < rider.barredUntilNs ? null : sweepFor(rider);
+            boolean isBarred = nowNs < rider.barredUntilNs || rider.position == rider.barredAt;
+            Sweep sweep = isBarred ? null : sweepFor(rider);
             // All who queue behind a sweep that goes first leave together, whenever they came.
             rider.sinceNs = sweep != null && sweep.yields ? nowNs : rider.sinceNs;
             rider.givesWay = sweep != null && !sweep.covers(rider.position);
- if (sweep == null && nowNs >= rider.barredUntilNs) {
+            if (sweep == null && !isBarred) {
                 stranded.add(rider);
             } else if (sweep != null && !rider.givesWay) {
- if (rider.waitsForFeed && nowNs - rider.reportedNs < FEED_TURN_NS) {
- sweep.markHungry(nowNs);
- }
+                if (rider.waitsForFeed && nowNs - rider.reportedNs < FEED_TURN_NS) {
+                    sweep.markHungry(nowNs);
+                }
                 sweep.seniorNs = sweep.riders++ == 0 ? rider.sinceNs : Math.min(sweep.seniorNs, rider.sinceNs);
                 sweep.foremost = rider.position;
- rider.isSlow = !sweep.isHungry(nowNs);
+                rider.isSlow = !sweep.isHungry(nowNs);
                 rider.seat = sweep;
             } else {
                 rider.seat = sweep != null && sweep.reachesSoon(rider.position, nowNs) ? sweep : null;
@@ -237,9 +239,8 @@ public final class Sweeper implements Worker, AutoCloseable {
     private Sweep sweepFor(Rider rider) {
         Sweep rearmost = null;
         for (Sweep sweep : sweeps) {
-            boolean comesFirst = sweep.riders > 0
-                    && sweep.isHungry(nowNs)
-                    && isAwaited(sweep, rider.position, rider.sinceNs);
+            boolean comesFirst =
+                    sweep.riders > 0 && sweep.isHungry(nowNs) && isAwaited(sweep, rider.position, rider.sinceNs);
             if ((comesFirst || sweep.covers(rider.position)) && (rearmost == null || sweep.end() < rearmost.end())) {
                 rearmost = sweep;
             }
@@ -249,11 +250,13 @@ public final class Sweeper implements Worker, AutoCloseable {
 
     /** Whether a reader at that position, which came at that time, gives way to the sweep. */
     private boolean isAwaited(Sweep sweep, long position, long sinceNs) {
-        return isAboutAsLate(position, sweep.end()) && sweep.seniorNs - sinceNs < BOARDING_NS;
+        return position >= sweep.end()
+                && position <= lastAboutAsLate(sweep.end())
+                && sweep.seniorNs - sinceNs < BOARDING_NS;
     }
 
-    private boolean isAboutAsLate(long position, long earlier) {
-        return position >= earlier && (commit - earlier) / LATENESS_RATIO <= commit - position;
+    private long lastAboutAsLate(long position) {
+        return commit - (commit - position) / LATENESS_RATIO;
     }
 
     /** Starts a sweep for the largest crowd of the stranded, at its oldest. If no ring is free, a sweep with under half as many riders ends. */
@@ -262,7 +265,9 @@ public final class Sweeper implements Worker, AutoCloseable {
         int most = 0;
         for (int from = 0; from < stranded.size() - most; from++) {
             int crowd = crowdFrom(from);
-            if (crowd > most && (stranded.get(from).isLocal(nowNs) || (riders.size() > 1 && gainsTooSlowly(stranded.get(from))))) {
+            if (crowd > most
+                    && (stranded.get(from).isLocal(nowNs)
+                            || (riders.size() > 1 && gainsTooSlowly(stranded.get(from))))) {
                 first = stranded.get(from);
                 most = crowd;
             }
@@ -291,7 +296,7 @@ public final class Sweeper implements Worker, AutoCloseable {
     /** How many of the stranded a sweep would serve that started with that one. */
     private int crowdFrom(int index) {
         Rider first = stranded.get(index);
-        long lastPosition = first.isSlow ? first.position + sweeps[0].leadBytes() : commit - (commit - first.position) / LATENESS_RATIO;
+        long lastPosition = first.isSlow ? first.position + sweeps[0].leadBytes() : lastAboutAsLate(first.position);
         int end = index;
         while (end < stranded.size() && stranded.get(end).position <= lastPosition) {
             end++;
@@ -314,11 +319,12 @@ public final class Sweeper implements Worker, AutoCloseable {
         return sweep.isRunning();
     }
 
-    /** Its riders must find out for themselves what is wrong, or they would only start it again. */
+    /** Its riders get no seat until they have moved on by themselves, since it may take a reader many seconds to learn that it cannot. */
     private void giveUp(Sweep sweep) {
         for (Rider rider : riders) {
             if (rider.seat == sweep && sweep.covers(rider.position)) {
                 rider.barredUntilNs = nowNs + BARRED_NS;
+                rider.barredAt = rider.position;
                 rider.seat = null;
             }
         }
