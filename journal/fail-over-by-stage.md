@@ -92,3 +92,11 @@ Even at that rate from its first byte, the aim needs a start of 0.9 s. On disk i
 | the rate in the first 2 s after that | 1.8 to 3.2M | 4.0 to 4.3M |
 
 These disks recycled their files, and so never slowed. That is why the earlier build recovers too.
+
+## Nodes of four cores
+
+The peak ran on tmpfs with default settings, so with a timeout of 100 ms, and had a fault about every 5 s: pauses of the leader, a follower and the majority, a kill and a restart, and both one-way cuts. In two runs no message timed out.
+One was recorded, and its 96M acknowledgments all matched the stream. Its host was busy, and the busiest gateway waited for 0.6 s before any fault.
+
+In the other, the longest wait was back at its usual 20 to 60 ms within a second of each fault, with one exception. The leader was cut off a second after a node had come back, and that node won before it had rehearsed.
+Messages then waited for up to 1.4 s, and for 3 s in all. A node that has just started could stand last, but that was not tried.
