@@ -10,6 +10,7 @@ import io.kestrel.log.From;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Roots;
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
@@ -39,6 +40,10 @@ final class Broadcast implements AutoCloseable {
         return Roots.haveSameLabel(user.keyId(), ownId);
     }
 
+    boolean isLevel(Duration lag) {
+        return lag.toNanos() < latestCluster.get().settings().behindAfterNs() / 2;
+    }
+
     /** For a user that has been let in with its own key. */
     synchronized LiveSession join(Grant user, boolean isTimed, long streamId, long nextNumber) {
         Cluster cluster = latestCluster.get();
@@ -50,7 +55,7 @@ final class Broadcast implements AutoCloseable {
         LiveSession session =
                 new LiveSession(user, revocations, isTimed, cluster.settings().behindAfterNs(), streamId, nextNumber);
         if (!isClosed) {
-            session.start(handler -> group.join(From.LIVE, Filter.ALL, handler));
+            session.start(handler -> group.join(From.number(nextNumber), Filter.ALL, handler));
         }
         return session;
     }

@@ -20,8 +20,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * A reading session's member of the {@link Broadcast}. It makes the session's packets, which the session's own thread writes to the socket.
  * If too many wait, it steps aside and only then blocks, so a slow client holds nobody back.
  *
- * <p>The session's own subscription {@linkplain #claim claims} each number before it is sent. This takes over at the first number that it
- * sees before that, so each is sent once.
+ * <p>The session's own subscription {@linkplain #claim claims} each number before it is sent. This starts no later, and takes over at the first
+ * number that it reaches before that, so each is sent once.
  */
 final class LiveSession implements GroupMember.BlockHandler, AutoCloseable {
     /** A chunk's age is judged as it is written, and a write may block, so this much can grow stale untold. */
@@ -175,9 +175,8 @@ final class LiveSession implements GroupMember.BlockHandler, AutoCloseable {
     }
 
     private boolean beginAt(Message message) {
-        if (message.number() >= next && member.bookmark().orElseThrow().streamId() == streamId) {
-            first = message.number();
-            next = first;
+        if (message.number() == next && member.bookmark().orElseThrow().streamId() == streamId) {
+            first = next;
         }
         return first != NOT_BEGUN;
     }

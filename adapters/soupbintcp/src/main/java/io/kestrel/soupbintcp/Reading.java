@@ -25,7 +25,8 @@ final class Reading implements Service, AutoCloseable {
     private static final Duration LIMITED_PATIENCE = Duration.ofMillis(10);
 
     private static final byte[] EMPTY = {};
-    private static final int NEAR_BYTES = 256 << 10;
+    /** Well within what a relay keeps in memory. */
+    private static final int NEAR_BYTES = 16 << 20;
     private static final int MESSAGES_PER_LOOK = 256;
     private static final String FELL_BEHIND = "Fell behind: what follows is stale, but nothing is skipped.";
 
@@ -139,12 +140,14 @@ final class Reading implements Service, AutoCloseable {
         }
     }
 
-    /** The broadcast is for a session that is level. One that falls behind before the broadcast has taken over stays on its own. */
-    private void joinOrLeaveBroadcast() {
-        if (wasBehind) {
-            close();
-        } else if (live == null && broadcast.mayServe(user) && subscription.lagBytes() < NEAR_BYTES) {
-            live = broadcast.join(user, name.isTimed(), subscription.streamId(), number);
+    /** From then on the session counts as live, so it must be level. */
+    private void joinBroadcastIfLevel() {
+        try {
+            if (broadcast.mayServe(user) && subscription.lagBytes() < NEAR_BYTES && broadcast.isLevel(subscription.lag())) {
+                live = broadcast.join(user, name.isTimed(), subscription.streamId(), number);
+            }
+        } catch (ExpiredException _) {
+            // What has been read comes first, and the next read meets this again.
         }
     }
 
@@ -152,7 +155,6 @@ final class Reading implements Service, AutoCloseable {
     public void close() {
         if (live != null) {
             live.close();
-            live = null;
         }
     }
 
@@ -191,8 +193,8 @@ final class Reading implements Service, AutoCloseable {
                     subscription.whyNoSource().map(why -> "Fell behind. " + why).orElse(FELL_BEHIND);
             notices.add(wasBehind ? fellBehind : "Caught up.");
         }
-        if (message.isEmpty() || wasBehind || number % MESSAGES_PER_LOOK == 0) {
-            joinOrLeaveBroadcast();
+        if (live == null && !wasBehind && (message.isEmpty() || (number - first) % MESSAGES_PER_LOOK == 0)) {
+            joinBroadcastIfLevel();
         }
         return message.map(this::payload).filter(_ -> claim());
     }
