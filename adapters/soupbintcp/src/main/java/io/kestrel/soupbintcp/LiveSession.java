@@ -133,7 +133,7 @@ final class LiveSession implements GroupMember.BlockHandler, AutoCloseable {
         return taken;
     }
 
-    /** The session's thread is woken once for a block. Blocks grow with the load, so wake-ups never hold the group back. */
+    /** Waking a session's thread costs more than encoding a block, so a group that has more to read does that seldom. */
     @Override
     public synchronized void onBlock(Block block) {
         if (block.messages() > 0) {
@@ -142,6 +142,8 @@ final class LiveSession implements GroupMember.BlockHandler, AutoCloseable {
                 awaitRoom();
             }
             block.forEach(encoder);
+        }
+        if (waitingBytes >= MAX_WAITING_BYTES / 4 || (waitingBytes > 0 && member.lagBytes() < CHUNK_BYTES)) {
             notifyAll();
         }
     }

@@ -27,6 +27,7 @@ final class Reading implements Service, AutoCloseable {
     private static final byte[] EMPTY = {};
     /** Well within what a relay keeps in memory. */
     private static final int NEAR_BYTES = 16 << 20;
+
     private static final int MESSAGES_PER_LOOK = 256;
     private static final String FELL_BEHIND = "Fell behind: what follows is stale, but nothing is skipped.";
 
@@ -143,7 +144,9 @@ final class Reading implements Service, AutoCloseable {
     /** From then on the session counts as live, so it must be level. */
     private void joinBroadcastIfLevel() {
         try {
-            if (broadcast.mayServe(user) && subscription.lagBytes() < NEAR_BYTES && broadcast.isLevel(subscription.lag())) {
+            if (broadcast.mayServe(user)
+                    && subscription.lagBytes() < NEAR_BYTES
+                    && broadcast.isLevel(subscription.lag())) {
                 live = broadcast.join(user, name.isTimed(), subscription.streamId(), number);
             }
         } catch (ExpiredException _) {

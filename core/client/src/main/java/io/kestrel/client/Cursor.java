@@ -225,7 +225,6 @@ final class Cursor {
         if (run.framePosition() < position || tooEarly || (isFiltered && !filter.passes(run.client(), run.topic()))) {
             return;
         }
-        next.decode();
         if (live && backlog.isStale(run.batchPosition())) {
             handOverLate(handler);
         } else {

@@ -196,6 +196,7 @@ final class GroupReader implements Subscriber.Handler {
 
     @Override
     public void onMessage(Message message) {
+        message.decode();
         reach(message.position());
         if (admitted > ofBlocks.length) {
             LastEntry entry = subscriber.lastEntry();

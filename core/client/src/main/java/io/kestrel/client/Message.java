@@ -12,6 +12,9 @@ public final class Message {
     long number;
     boolean isTimeUncertain;
 
+    /** Whether {@link #decode} fills these for each frame. A lone handler is quicker if it reads only the fields that it wants. */
+    private boolean isDecoded;
+
     private long position;
     private int client;
     private long seq;
@@ -29,12 +32,12 @@ public final class Message {
                 kept.position(), kept.timeNs(), kept.client(), kept.seq(), kept.topic(), kept.bytes()));
         message.number = kept.number();
         message.isTimeUncertain = kept.isTimeUncertain();
-        message.decode();
         return message;
     }
 
     /** Reads the present frame's header once, for however many members of a group are handed it. */
     void decode() {
+        isDecoded = true;
         position = frames.framePosition() + shift;
         client = frames.client();
         seq = frames.seq();
@@ -44,7 +47,7 @@ public final class Message {
     }
 
     public long position() {
-        return position;
+        return isDecoded ? position : frames.framePosition() + shift;
     }
 
     /** Where a subscriber that has handled this message resumes. */
@@ -58,16 +61,16 @@ public final class Message {
     }
 
     public int client() {
-        return client;
+        return isDecoded ? client : frames.client();
     }
 
     public long seq() {
-        return seq;
+        return isDecoded ? seq : frames.seq();
     }
 
     /** The topic that its publisher gave it, or {@link io.kestrel.log.Topic#NONE}. */
     public long topic() {
-        return topic;
+        return isDecoded ? topic : frames.topic();
     }
 
     /** When the leader sequenced it, in nanoseconds since 1970. It never goes back along the stream. */
@@ -85,11 +88,11 @@ public final class Message {
     }
 
     public int offset() {
-        return offset;
+        return isDecoded ? offset : frames.payloadOffset() + frames.topicBytes();
     }
 
     public int length() {
-        return length;
+        return isDecoded ? length : frames.payloadBytes() - frames.topicBytes();
     }
 
     /** A copy of the payload. */
