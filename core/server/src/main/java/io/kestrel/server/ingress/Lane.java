@@ -65,7 +65,9 @@ public final class Lane implements Worker, AutoCloseable {
     private long busyNs;
     private long sweepDueNs;
     private long handOffDueNs = Long.MIN_VALUE;
+    /** Whether the sequencer has yet to be shown new requests, or room for its replies. */
     private boolean owesHandOff;
+
     private int tickets;
     private boolean hasSendsLeft;
 
@@ -316,6 +318,7 @@ public final class Lane implements Worker, AutoCloseable {
             }
             pipe.consume(SequencerPipe.REPLY_BYTES);
         }
+        owesHandOff |= released > 0;
         return released;
     }
 
