@@ -1,6 +1,108 @@
 # Groups: many subscribers on one reader
 
-**Problem.** Each subscriber copied and verified the stream for itself, at 22 to 35 ns a message. So 2,000 at the peak needed 167 cores, and a filter made that worse.
+**Problem.** Each subscriber copied and verified the stream for itself, at 22 to 35 ns a message with its hash. So 2,000 at the peak needed 167 cores, and a filter made that worse.
+An independent prototype shared one verified block among a thread's subscribers. It set the aims: about 4 ns a delivery for blocks with a CRC32C, where the checksum is the limit, and 0.0006 cores for a member with ten topics.
+It checked no staleness, and had no answer to a member that is slow, late or blocked.
 
-**Choice.** A group's reader is an ordinary `Subscriber`, whose handler shares each message out through a table from topic to members. A member may be on any reader that is not ahead of it.
-Late starts, replays, slow members and blocked ones are all moves between readers, at exact positions.
+All figures are from a shared AMD EPYC whose other half had a load of 30 to 160. Trust the costs to about a fifth, and no tail.
+
+## One rule for late, slow and blocked members
+
+| design | verdict |
+|---|---|
+| Split `Subscriber` into a reader and cursors, with one live reader, one sweep and a queue for the next sweep | Not built. Every kind of start, bookmark, loss and expiry would need a second implementation for members, and a member behind a sweep of 30 days would wait for hours. |
+| **A group's readers are ordinary subscribers, and members move between them** | Built. A member may be on any reader that is not ahead of it, and is admitted as that passes. Searches, checks and errors are the lone subscriber's own. |
+
+A late start, a shared replay, rejoining, setting aside and taking over are then all the same move. The lone subscriber's loop gained one null check for each run of batches.
+
+Two replays merge when they meet. A new late member also waits for an earlier replay, but only in its first 2 s. Without that limit, steady arrivals at the start would send the others back for ever.
+
+Members are called message by message, not one after another for a whole block. A block of 113 messages has under three for a typical filtered member, so turns would save little, and would need a list for each.
+
+## What a delivery costs
+
+From `bench/yardsticks/delivery/Group.java`, with 120 bytes and 32 messages to a batch, in five runs of three builds. Staleness is checked before every call.
+
+| members | ns a delivery | cores for a member at the peak | the prototype |
+|---|--:|--:|--:|
+| 84, a CRC32C of each block | 3.4 to 4.1 | 0.007 to 0.008 | 3.9 to 5.6 ns |
+| 1,000 of ten topics, empty handler | 10.7 to 14.2 | 0.00053 to 0.00067 | 0.0006 cores, with a hash |
+| 100 of every message, empty handler | 4.6 to 7.4 | 0.009 to 0.015 | 4.8 to 9.7 ns, with a hash |
+
+Blocks are at the checksum's limit. The other two rows lack the prototype's hash, so they are somewhat short of it. A filtered delivery touches the member and its handler, which no longer fit the nearest cache.
+Keeping members' marks in arrays might save 2 ns, and was not tried. A group of one costs 33 ns a message, twice a lone subscriber, so `Subscriber` is the group's reader and not a group of one.
+
+**Decoding a header ahead** made a group's deliveries a fifth cheaper, but did it for the lone subscriber too. Medians of 16 alternating runs of `Delivery.java`:
+
+| a lone subscriber | ns | in the best hundredth |
+|---|--:|--:|
+| before groups | 16.1; 16.4 | 11.1; 10.9 |
+| all six fields decoded | 18.6 | 12.9 |
+| three of them | 17.4 | 12.5 |
+| none | 16.4 | 10.9 |
+| **decoded only in a group** | 16.8 | 10.9 |
+
+## Taking over from a handler that blocks
+
+The blocked thread is deep in `poll`, and its handler holds a view of the reader's buffer. A spare thread that went on with that reader would tear the view. So the blocked member keeps the thread and the reader, and the *others* move.
+To the group that is the same as a handler which closes its neighbours, and it had to allow that anyway. An atomic instruction for each call would cost about as much as the delivery, so `Turns` uses the asymmetric fence of `BiasedCloseGuard`.
+
+Moved members at first searched for their positions, as a resume does. That needs a node, and so could stall them beside a relay that had their messages. They now start at their stride, which always begins with a batch.
+
+## Finding the slow member
+
+A clock for each call costs 29 ns. The kernel's tick is read anyway, so it serves as a sampling profiler: a member is blamed when the tick changes during its call. Two rules for when to act were wrong:
+
+- **"The reader lags by an eighth of `behind_after`."** With `dev`'s small segments at 1M a second it was lapped after 86 ms, before the 125. It now also acts at half a segment.
+- **"A replay's lag in bytes grows."** That is learned only between batches, so most ticks saw it fall, and 509 neighbours crawled for 2 s. A replay is now judged by the bytes that it reads for each tick spent in handlers.
+
+## Under faults
+
+One group beside three nodes on tmpfs, all on 16 cores, at 2M messages a second. It had 500 filtered members, 8 of blocks and 3 of every message. Each member checked its order, and none saw a fault. There were two runs.
+
+| event | the neighbours' worst wait, ms | were they told? | the disturbed are level after |
+|---|--:|---|--:|
+| none | 5; 12 | no | |
+| a handler blocks for 2 s | 260; 209 | no | 1.6; 1.3 s |
+| the same once more | 146 | no | |
+| a handler takes 20 µs a message for 2 s | 138; 126 | no | 0.5; 0.5 s |
+| 50 members join, 300 to 800 MB behind | 257; 217 | no | 4.9; 4.4 s |
+| the same once more | 78 | no | 3.0 s |
+
+125 ms of the first three is the patience itself. The first time costs more, as the JIT then spends 0.5 to 1.5 s on new paths. The 78 ms is unexplained; new readers are made on the group's thread.
+
+Our first runs had the neighbours told every time, which we put down to the JIT and a noisy host. The cause was `dev`'s segments of 4 MiB, which hold 55 ms of the peak.
+
+## Other faults that tests found
+
+- The simulator, seed 27: a live member had moved to a reader that then fell behind before reaching it, and was told though its message was 67 ms old. Such members now leave instead.
+- A member that had blocked for 18 s came back at once, as its reader had not yet noticed that it was late. `SoupBinTcpIT` found it.
+- Two live readers merged only when the newer was ahead, which a reader of a later source seldom is. Twice a second the older may now move.
+
+## SoupBinTCP
+
+| design | verdict |
+|---|---|
+| A group for each user's key | Nothing changes for security, but firms have different keys, so nothing would be shared. |
+| Everything under the relay's key | No node would check the user's key at the login, and replays would not count against it. |
+| **The user's key until the session is level, and then the relay's group** | Built. |
+
+The relay must then apply the key's limit and revocation. It sends a packet only once it has itself seen the stream that far, and the key is still good. A key from another root stays on its own subscription, since the relay learns of its retirement only while it reads.
+A session that has 512 KiB waiting steps aside before it blocks, or any client could stall the rest for 125 ms at will. The price is that `kestrel readers` does not name a live session's user.
+
+With 30 sessions at 200,000 messages a second, in one run each unless two are given:
+
+| design | the relay's cores | packets a second for each |
+|---|--:|--:|
+| a subscription each | 5.2; 5.2 | 184,000; 179,000, and behind |
+| a member that joins live, once its own subscription is near the end | 5.6 | 181,000: none got near enough to leave the dearer path |
+| one that joins at the session's number, and wakes its thread for each block | 3.2 | 156,000, and behind |
+| **and wakes it only when the group is level, or 128 KiB wait** | 3.1 | 196,000, with no notice |
+
+We did not profile what is left. Each session still has a thread and makes its own packets.
+
+The first version passed all 40 tests of SoupBinTCP without once using the group, because the founders' key has the ID 0 and so no label. A test now waits until no session has a subscription of its own.
+
+## Size
+
+Groups add about 1,500 lines to `core`, against a budget of 450. They replace nothing there, since the lone subscriber stays.
