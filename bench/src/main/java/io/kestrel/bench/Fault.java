@@ -25,6 +25,7 @@ public record Fault(long atNs, Kind kind, long forNs) {
         WIPE_FOLLOWER,
         SLOW_FOLLOWER_DISK,
         KILL_RELAY,
+        PAUSE_RELAYS,
         KILL_SERVICE,
         PAUSE_READERS,
         STALL_SUBSCRIBER,

@@ -166,7 +166,7 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
             require(fault.atNs() < load.traffic().durationNs(), fault + " comes after the end; raise --seconds.");
             if (fault.kind().strikesNode()) {
                 require(target instanceof Own, fault + " needs nodes that bench has started; leave out --cluster.");
-            } else if (fault.kind() == Fault.Kind.KILL_RELAY) {
+            } else if (fault.kind() == Fault.Kind.KILL_RELAY || fault.kind() == Fault.Kind.PAUSE_RELAYS) {
                 require(
                         target instanceof Own own && own.relays().count() > 0,
                         fault + " needs a relay that bench has started; add --relays 1.");

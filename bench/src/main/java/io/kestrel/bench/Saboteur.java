@@ -189,11 +189,13 @@ final class Saboteur implements AutoCloseable {
                 local.restartRelay(0);
                 return awaitComeback(fault);
             }
-            case PAUSE_READERS -> {
-                Program victim = subscribers.programs().get(subscribers.seating.processToPause());
-                victim.pause();
+            case PAUSE_READERS, PAUSE_RELAYS -> {
+                List<Program> frozen = fault.kind() == Fault.Kind.PAUSE_RELAYS
+                        ? local.relays()
+                        : List.of(subscribers.programs().get(subscribers.seating.processToPause()));
+                frozen.forEach(Program::pause);
                 rig.clock().sleepUntil(undoneNs);
-                victim.resume();
+                frozen.forEach(Program::resume);
                 return awaitComeback(fault);
             }
             case SCATTER_SUBSCRIBERS -> {

@@ -115,6 +115,7 @@ final class Seating {
         return switch (fault) {
             case STALL_SUBSCRIBER, SLOW_SUBSCRIBER -> place.subscriber == 0;
             case SCATTER_SUBSCRIBERS -> row.kind == Kind.LONE;
+            case PAUSE_RELAYS -> place.subscriber != REFERENCE;
             case PAUSE_READERS -> row.process == processToPause();
             case KILL_RELAY -> place.subscriber != REFERENCE && dependsOnFirstRelay(place);
             default -> false;

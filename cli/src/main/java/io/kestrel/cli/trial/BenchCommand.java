@@ -147,7 +147,7 @@ public final class BenchCommand implements Callable<Integer> {
             paramLabel = "AT:WHAT[:FOR]",
             description =
                     "kill-leader, pause-leader, isolate-leader, step-down, kill-follower, pause-follower, wipe-follower,"
-                            + " slow-follower-disk, kill-relay, kill-service, pause-readers, stall-subscriber, slow-subscriber, scatter-subscribers, drop-for-all-subscribers or nak-without-end. Repeatable.")
+                            + " slow-follower-disk, kill-relay, pause-relays, kill-service, pause-readers, stall-subscriber, slow-subscriber, scatter-subscribers, drop-for-all-subscribers or nak-without-end. Repeatable.")
     List<String> faults = new ArrayList<>();
 
     @Option(names = "--report", paramLabel = "FILE.html", description = "Write charts of latency and rate.")
