@@ -155,10 +155,6 @@ final class SubscriberSession {
                 : nowNs < joinedNs || (trails && isSweep) ? TrafficClass.JOINING : TrafficClass.LIVE;
     }
 
-    boolean isTrailingSubscriber() {
-        return sent() < feed.meter.recentFrom() && !session.grant().keepsCopy();
-    }
-
     /** Whether it could use a turn, though nothing may come to say so. */
     boolean isWaiting(long commit) {
         return flowing && !sender.isStuck() && (sendWindow.needsRepair() || sender.maySend(commit));

@@ -23,12 +23,11 @@ import org.agrona.collections.Long2ObjectHashMap;
  * gathered into fewer turns, the longer the larger it is.
  */
 final class SubscriberSessions implements Acceptor.Sessions {
-    /** The first and the last stand for readers that do not wait for the link. The last two are of subscribers that trail. */
+    /** The first stands for the readers that do not wait for the link. */
     private static final TrafficClass[] CLASSES = {
-        null, TrafficClass.CATCH_UP, TrafficClass.LIVE, TrafficClass.JOINING, TrafficClass.BULK, null
+        null, TrafficClass.CATCH_UP, TrafficClass.LIVE, TrafficClass.JOINING, TrafficClass.BULK
     };
 
-    private static final int FIRST_TRAILING_CLASS = CLASSES.length - 2;
     private static final int TURNS_PER_CYCLE = 32;
     private static final int PROMPT_READERS = 16;
 
@@ -58,7 +57,6 @@ final class SubscriberSessions implements Acceptor.Sessions {
     private volatile long gatherNs;
     private boolean waitsForLink;
     private int nextRelay;
-    private boolean hasServedCopy;
     private int readers;
     private int readersOfMemory;
     private int readersBehind;
@@ -121,7 +119,6 @@ final class SubscriberSessions implements Acceptor.Sessions {
     /** Returns how many bytes went. */
     int takeTurns(long commit, long nowNs) {
         waitsForLink = false;
-        hasServedCopy = false;
         int bytes = feed.multicast == null ? 0 : feed.multicast.takeTurn(commit, nowNs);
         for (int index = 0; index < CLASSES.length; index++) {
             bytes += isInUse[index] ? takeTurns(index, commit, nowNs) : 0;
@@ -129,22 +126,18 @@ final class SubscriberSessions implements Acceptor.Sessions {
         return bytes;
     }
 
-    /**
-     * Round robin within one class. The next call starts after the last reader that sent. Subscribers that trail share one turn in a cycle that
-     * has served a relay or a node. Otherwise a crowd would leave a late relay too little of this thread ever to catch up, and take that crowd back.
-     */
+    /** Round robin within one class. The next call starts after the last reader that sent. */
     private int takeTurns(int index, long commit, long nowNs) {
         TrafficClass traffic = CLASSES[index];
         int allowedBytes = traffic == null ? Integer.MAX_VALUE : feed.link.available(traffic, nowNs);
         int bytes = serveRelaysFirst(traffic, allowedBytes / 2, commit, nowNs);
         boolean wantsMore = false;
-        int mostTurns = index >= FIRST_TRAILING_CLASS && hasServedCopy ? 1 : TURNS_PER_CYCLE;
         int first = lastTurns[index] + 1;
         for (int turns = 0, turn = schedule.firstOfRound(first, commit, horizonNs(allowedBytes, nowNs));
-                turn != TurnSchedule.NONE && turns < mostTurns;
+                turn != TurnSchedule.NONE && turns < TURNS_PER_CYCLE;
                 turn = schedule.nextOfRound(turn, first, commit, horizonNs(allowedBytes - bytes, nowNs))) {
             SubscriberSession subscriberSession = inTurn.get(turn);
-            if (classOf(subscriberSession) != index) {
+            if (subscriberSession.trafficClass() != traffic) {
                 noteClassOf(subscriberSession);
             } else if (allowedBytes - bytes >= feed.supplyBytes) {
                 int wholeBytes = (allowedBytes - bytes) / feed.supplyBytes * feed.supplyBytes;
@@ -153,11 +146,10 @@ final class SubscriberSessions implements Acceptor.Sessions {
                     bytes += sent;
                     turns++;
                     lastTurns[index] = turn;
-                    hasServedCopy |= subscriberSession.session.grant().keepsCopy();
                 }
                 wantsMore |= sent >= wholeBytes;
                 // One that has changed its class stays due, so that the next pass finds that class in use.
-                if (classOf(subscriberSession) == index) {
+                if (subscriberSession.trafficClass() == traffic) {
                     subscriberSession.scheduleNextTurn(schedule, commit);
                 }
             } else if (subscriberSession.isWaiting(commit)) {
@@ -359,13 +351,8 @@ final class SubscriberSessions implements Acceptor.Sessions {
     }
 
     private void noteClassOf(SubscriberSession subscriberSession) {
-        isInUse[classOf(subscriberSession)] = true;
-    }
-
-    /** An index into {@link #CLASSES}. */
-    private static int classOf(SubscriberSession subscriberSession) {
         TrafficClass traffic = subscriberSession.trafficClass();
-        return traffic != null ? traffic.ordinal() + 1 : subscriberSession.isTrailingSubscriber() ? CLASSES.length - 1 : 0;
+        isInUse[traffic == null ? 0 : traffic.ordinal() + 1] = true;
     }
 
     private void onChanged() {
