@@ -1,4 +1,88 @@
 # The crowd at full size
 
+**Problem.** The job has 2,000 subscribers at 2M messages a second, and the benchmark could not ask for it. Its messages had no topics, and its subscribers were all in one process, each with a copy of the stream.
+[Capacity](../docs/internals/capacity.md) has the results. This entry has how the instrument was built, and what it found.
+
 **The question for a borrowed machine.** Do 5,000 subscribers of a few topics, and 2,000 of the whole stream, keep up with 2M messages a second for a minute, through faults, on 32 cores that do nothing else?
 A run of 8 s had filled all 32, so the question needs a whole quiet machine for longer than we could otherwise have one. One machine answers it.
+
+## Checking thousands of different streams
+
+| subscriber | what it keeps | held against |
+|---|---|---|
+| every message | a running hash | the first sixteen, which keep a sum for each client and are held against the gateways' ledgers |
+| some topics | a sum over its messages' positions, numbers, topics and bytes, and that positions rise | the sums for each topic of an independent reader, which is itself held against the ledgers |
+| blocks | a CRC32C of its own over every byte | that reader's CRC32C |
+
+A hash in order for each filter would have made the independent reader repeat all 240M deliveries a second. A sum can be added up from topics, and with rising positions it fixes the order too.
+
+Readers of blocks do not stop at the same byte, as markers follow the last message. We rejected an end that is announced ahead, which needs filler, and a search for the last message in every block, which doubles the cost that is being measured.
+The independent reader instead keeps its checksum at each byte after the last message, and is stopped last.
+
+The topic of rank r has a share of 1 / (r + 10), so the busiest of 5,000 has 1.5%, and a reader of ten gets 48,000 messages a second. With no shift the busiest has 12%, and the same crowd would need six times the deliveries. That was not run.
+
+## The tail of deliveries under bursts
+
+An independent check had seen a p99 of 18 to 60 ms for 20 subscribers, against 3 to 9 for acknowledgments. We suspected the followers, as a commit waits for the quicker of two and a reader for its own.
+So a probe timed when each node showed each position in shared memory. These are runs of 8 s of `bench/schedule microbursts` at 2M, on disk, on 32 threads of an idle EPYC of family 25. Cells are p99s in ms.
+
+| subscribers | acknowledged | delivered | a follower shows a commit after the leader |
+|---|--:|--:|--:|
+| 4 | 4.9; 3.9 | 4.8; 3.7 | 0.3 to 0.6 |
+| 20 | 9.4; 8.0 | 10.3; 12.5 | 3.1 to 5.6 |
+| 20, all reading from the leader | 11.4; 8.2 | 12.0; 21.8 | 2.7 to 5.5 |
+| 20, on tmpfs | 4.6 | 6.1 | 3.5 to 3.7 |
+
+**The guess was wrong:** reading from the leader was no better, and the disk made no difference. The host had more spinning threads than cores: ten loaders, six readers and the nodes' fourteen, beside their hashing.
+Whoever shares a core waits for a time slice of some milliseconds, and a follower's lag shows that. A reader's thread had four subscribers at about 50 ns a message each. It was 40% busy at the mean, and over 100% in a burst of three times the rate, so it worked off each stall slowly.
+We did not reproduce 60 ms.
+
+The benchmark's loaders now take only the cores that nodes and readers leave, and groups make the readers cheaper. TAIL
+
+## What a delivery costs
+
+One thread, real shared memory, and the benchmark's own handlers, on a loaded EPYC of family 26. Cells are ns a delivery, in the best fiftieth of the rounds. Medians were half as much again, and runs differed by 2 to 4 ns.
+
+| change | 6 of every message and 620 of ten topics | 10 of every message | kept |
+|---|--:|--:|---|
+| as first built, with the launcher's flags that compile every branch | 25.4 | 23.6 | |
+| with the compiler's defaults | 20.2 | 18.2 | yes, in the subscribers' processes |
+| and the hash compiled apart for the heap and for native memory | 22.1 | 17.3 | no |
+| or the hash of 120 bytes at fixed offsets | 19.8 | 15.9 | yes |
+| and the header decoded once for all members | 15.9 | 12.0 | [in groups](groups.md) |
+| for comparison: no hash; no handler | 13.1; 8.1 | 8.3; 5.5 | |
+
+So a delivery of a topic takes 27 ns on a full host, and 4,950 such subscribers need 8 cores, where the prototype had needed 4. Half of that is the handler's own work.
+A lone subscriber of ten topics searched its ranges for every message. A Bloom filter in front of that took it from 18 ns a message to 10.
+
+A block's CRC32C took 5 ns a message on a full host of family 26, and 10 on one of family 25, which lacks AVX-512. That one gave at most 1.9 billion deliveries a second. 2,000 such subscribers need 20 cores of the first kind with no reserve, or 40 of the second.
+
+## What went wrong at full size
+
+No hash was wrong in any run. What failed was keeping up.
+
+| run | what happened | why |
+|---|---|---|
+| 5,000 in 8 groups, or 20 of every message in 2 groups, on family 25 | Whole groups fell behind, and their place expired. | A thread needed more than its core. A replay costs more than live reading, so it never came back. |
+| 1,200 of blocks on tmpfs | The cluster took only 1.2M a second. | The virtual machine's first touch of each page. Later runs are on disk. |
+| 1,400 and 1,600 of blocks in 20 groups, all on shared cores | All fell 3 to 9 s behind. | 80 to 90% busy, and then the collapse below. |
+| 5,000 with 400 sockets, for 60 s, with 3 cores for each node | The cluster took only 1.6M a second; in another run all readers expired. | The rest of the host was full, and it withheld up to 4 cores. |
+| 1,000 of blocks with the default `terms`, and one process frozen for 2 s | Once, all four relays fell behind for good. Once, the frozen ones took 24 s. | The collapse below; and a sweep of only 1.2 times the stream's rate. |
+| the same with `terms = 16` | The frozen ones were level in 3 s, and no other was told. | They never left the relay's memory. |
+
+**The collapse.** A relay that trailed past the nodes' memory gave its late readers no seat in a sweep, so each replayed from the nodes. The two followers then had 16 and 21 sessions, and sent 1.5 GB/s of replay each.
+A feed's thread goes round its sessions, so each relay got a quarter of the stream, trailed further, and lost the rest of its readers. A relay that trails [now gives seats](one-sweep.md).
+
+To provoke it we added `pause-relays`, which freezes all four for 2 s. There were 400 readers of blocks in 16 groups and ten lone ones, with the default `terms`, and one run of each build.
+
+| build | behind, 11 s after the thaw | outcome |
+|---|--:|---|
+| no seats, but one turn in a cycle for all trailing subscribers while a relay is served | 2.4 to 2.8 GB | 50 expired |
+| seats, and sweeps for readers over UDP | 2.1 GB | all right, and level once the stream had ended |
+| both | 1.1 to 1.7 GB | the same |
+
+**None gained on the stream, so this case is open.** The rule about turns ("Keep a feed's thread for its relays while a crowd of subscribers trails") was reverted, as one run could not tell its gain from noise.
+What stands in the way: each follower has one feed thread, which took a third to a half of a core for each relay at an MTU of 1,500, and gave 0.6 to 0.75 GB/s here. Four relays need 1.16 GB/s merely to hold their place.
+The readers' compilers also took three cores, as code for replays ran for the first time. More feed threads on a node are untried.
+
+**Wake-ups.** An ordinary subscriber of the whole stream cost 0.2 to 0.27 of a core, of which about half is its naps of 20 µs. Ten of them kept two to five threads waiting for a core. A longer nap would cost latency, and was not tried.
