@@ -14,8 +14,6 @@ import java.util.concurrent.TimeUnit;
 final class StatusSender {
     private static final long MIN_STATUS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int STATUS_BYTES = 64 << 10;
-    /** Half of the least window that a feed gives a reader in a crowd. */
-    private static final int FILTERED_STATUS_BYTES = 32 << 10;
     /** All members of a multicast group report to one thread, which sends only one copy for all their reports. */
     private static final int GROUP_STATUS_BYTES = 256 << 10;
 
@@ -94,8 +92,7 @@ final class StatusSender {
         // A node times the answers of those that trail, and would take a late one for a queue on its link.
         boolean trails = active.commit - receiveWindow.received() >= STATUS_BYTES;
         long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + (trails ? 0 : 2 * spreadNs) : NEVER;
-        int statusBytes = isInGroup && !trails ? GROUP_STATUS_BYTES : STATUS_BYTES;
-        if (news >= (readerFilter != null ? FILTERED_STATUS_BYTES : statusBytes)
+        if (news >= (isInGroup && !trails ? GROUP_STATUS_BYTES : STATUS_BYTES)
                 || toldLimit < 0
                 || nowNs >= Math.min(statusDueNs, receiveWindow.nakDueNs())) {
             send(active, false, nowNs);

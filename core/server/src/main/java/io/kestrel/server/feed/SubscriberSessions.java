@@ -37,6 +37,9 @@ final class SubscriberSessions implements Acceptor.Sessions {
     /** What a crowd may have on its way, in all. A repair waits behind that, so any backlog is better kept here. */
     private static final int CROWD_WINDOW_BYTES = 8 << 20;
 
+    /** Filtered readers differ tenfold in what they need, and most leave their share unused. */
+    private static final int FILTERED_SHARES = 4;
+
     private static final int MIN_WINDOW_BYTES = 64 << 10;
 
     private final Feed feed;
@@ -106,6 +109,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
                 && !subscriberSession.session.grant().keepsCopy()
                 && !subscriberSession.needsArchive();
         long shares = 1 + TimeUnit.NANOSECONDS.toMillis(subscriberSession.longRoundTripNs());
+        shares *= subscriberSession.sender.isFiltered() ? FILTERED_SHARES : 1;
         return inCrowd && subscriberSession.trafficClass() != TrafficClass.BULK
                 ? (int) Math.min(Integer.MAX_VALUE, shares * Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers))
                 : Integer.MAX_VALUE;
