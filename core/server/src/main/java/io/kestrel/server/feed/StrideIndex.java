@@ -26,6 +26,9 @@ final class StrideIndex {
     /** For the cache's choice of which index to reuse. */
     long usedAt;
 
+    /** By the same count: until when the cache takes this for the front of readers that are moving on. */
+    long leadsUntil;
+
     private final Memory memory;
     private final Chain chain;
     private final IntArrayList batchOffsets = new IntArrayList();

@@ -10,13 +10,19 @@ import org.agrona.DirectBuffer;
 /**
  * A feed's least-recently-used cache of {@link StrideIndex}es. It takes no memory until a filtered reader comes.
  *
- * <p>A crowd that has fallen behind and drifted apart would index a stride for every turn, and never catch up. So an index is kept until
- * every reader has had a look, and the others wait. The readers at one place thus move on together, and take along those whom they reach.
+ * <p>Readers that have fallen behind and drifted apart would each index every stride, and never catch up. So a late reader waits while
+ * strides are being indexed a little behind it, as an elevator's passenger does. The hindmost thus takes along all whom it reaches.
  */
 final class StrideIndexes {
     private static final int MIN_CAPACITY = 8;
-    /** Readers that have drifted apart would each index the stream for itself, so it keeps a stride for each reader, up to so many. */
     private static final int MAX_CAPACITY = 64;
+    private static final int CAPACITY_PER_READER = 4;
+
+    /** A reader that is so near the stream's end never waits. The cache holds all that such readers need. */
+    private static final int LIVE_STRIDES = MAX_CAPACITY / 2;
+
+    /** A reader waits only for one that is so near, which takes about a quarter of a second to reach it. */
+    private static final int REACH_STRIDES = 256;
 
     final FilteredReaders readers = new FilteredReaders();
 
@@ -35,15 +41,21 @@ final class StrideIndexes {
         this.terms = terms;
     }
 
-    /** Whether that position's stride has an index, or may be given one now. Live readers never wait. */
-    boolean hasRoomFor(long position) {
-        StrideIndex chosen = choose(geometry.strideStart(position));
+    /** Whether a reader at that position must wait. One that did not go on in the last round of the readers is not waited for. */
+    boolean mustWait(long position) {
         uses++;
-        return chosen == null
-                || chosen.stride() == geometry.strideStart(position)
-                || readers.numbers() <= MAX_CAPACITY
-                || uses - chosen.usedAt > 2L * readers.numbers()
-                || terms.commit() - position <= 2L * geometry.strideBytes();
+        long stride = geometry.strideStart(position);
+        boolean isApproached = false;
+        boolean isLate = terms.commit() - position > (long) LIVE_STRIDES * geometry.strideBytes();
+        for (int i = 0; isLate && i < indexes.size(); i++) {
+            StrideIndex index = indexes.get(i);
+            long behind = (stride - index.stride()) / geometry.strideBytes();
+            if (index.stride() == stride) {
+                return false;
+            }
+            isApproached |= behind > 1 && behind <= REACH_STRIDES && uses <= index.leadsUntil;
+        }
+        return isApproached;
     }
 
     /** The index of that position's stride, as far as it is committed. Null if the stride has left memory, and is not all in the index. */
@@ -77,28 +89,23 @@ final class StrideIndexes {
             streamId = terms.streamId();
             indexes.forEach(index -> index.reset(-1));
         }
-        StrideIndex chosen = choose(stride);
-        if (chosen == null) {
-            chosen = new StrideIndex(memory, geometry);
-            indexes.add(chosen);
-        }
-        if (chosen.stride() != stride) {
-            chosen.reset(stride);
-        }
-        chosen.usedAt = uses;
-        return chosen;
-    }
-
-    /** That stride's index, or else the one to reuse for it; null if the cache may grow instead. */
-    private StrideIndex choose(long stride) {
-        StrideIndex oldest = null;
+        StrideIndex chosen = null;
         for (int i = 0; i < indexes.size(); i++) {
             StrideIndex index = indexes.get(i);
             if (index.stride() == stride) {
+                index.usedAt = uses;
                 return index;
             }
-            oldest = oldest == null || index.usedAt < oldest.usedAt ? index : oldest;
+            index.leadsUntil = index.stride() == stride - geometry.strideBytes() ? 0 : index.leadsUntil;
+            chosen = chosen == null || index.usedAt < chosen.usedAt ? index : chosen;
         }
-        return indexes.size() < Math.clamp(readers.numbers(), MIN_CAPACITY, MAX_CAPACITY) ? null : oldest;
+        if (indexes.size() < Math.clamp((long) CAPACITY_PER_READER * readers.numbers(), MIN_CAPACITY, MAX_CAPACITY)) {
+            chosen = new StrideIndex(memory, geometry);
+            indexes.add(chosen);
+        }
+        chosen.reset(stride);
+        chosen.usedAt = uses;
+        chosen.leadsUntil = uses + readers.numbers();
+        return chosen;
     }
 }

@@ -263,7 +263,7 @@ final class SupplySender implements SendWindow.Source {
 
     /** Null if that position's stride is not at hand. */
     private StrideIndex indexOf(long position) {
-        if (!feed.indexes.hasRoomFor(position)) {
+        if (feed.indexes.mustWait(position)) {
             return null;
         }
         StrideIndex index = position < feed.terms.floor() ? null : feed.indexes.fromMemory(position);
