@@ -69,6 +69,34 @@ class AcceptLossTest {
     }
 
     @Test
+    void lateSubscribersShareASweepAcrossALossUnlessTheyHeldSomethingThatWasLost() {
+        begin(false);
+        Reader early = cluster.new Reader(cluster.relayHost, From.START, List.of());
+        Reader misled = cluster.new Reader(cluster.relayHost, From.START, List.of());
+        early.awaitOrError(writer.acknowledged.lastKey()).program.pause();
+        writer.publish(2000);
+        cluster.world.runFor(100 * World.MS);
+        Map<Long, String> kept = new TreeMap<>(writer.acknowledged);
+        Folder copy = settledCopyOf(2);
+        misled.awaitOrError(writer.publish(50).acknowledged.lastKey()).program.pause();
+        int held = misled.delivered.size();
+        cluster.sites.forEach(Site::wipe);
+        site(2).comeBackWith(copy);
+        acceptLossOn(0);
+        kept.putAll(cluster.writer(2).publish(2000).acknowledged);
+        long end = cluster.writer(3).publish(1).acknowledged.lastKey();
+
+        early.program.resume();
+        misled.program.resume();
+
+        assertThat(early.awaitOrError(end).delivered.headMap(end)).isEqualTo(kept);
+        assertThat(misled.awaitOrError(end).error).contains("was lost");
+        assertThat(misled.delivered).hasSize(held);
+        String sweep = Cluster.sweepName(cluster.cluster.relays().getFirst(), 0);
+        assertThat(cluster.relay.host().memory().exists(sweep)).isTrue();
+    }
+
+    @Test
     void publisherThatLostOnlyItsFenceEndsAndSoDoesItsPredecessor() {
         begin(false);
         Folder copy = settledCopyOf(2);

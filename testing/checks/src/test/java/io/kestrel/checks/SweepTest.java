@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
@@ -172,6 +173,25 @@ class SweepTest {
 
         requireLevelWithin(10 * SECOND, List.of(other));
         assertThat(revoked.next).isEqualTo(next).isLessThan(other.next / 2);
+    }
+
+    @Test
+    void riderOnARelaysHostIsToldThatItsPlaceHasExpired() {
+        Disaster venue = new Disaster(1, 3, false, 3600 * SECOND);
+        Disaster.Writer writer = venue.writer(1).publish(100);
+        Disaster.Reader reader = venue.new Reader(venue.relayHost, From.START, List.of());
+        reader.awaitOrError(writer.acknowledged.lastKey()).program.pause();
+        writer.publish(2000);
+        venue.fabric.machines().forEach(machine -> machine.sleep(7200 * SECOND));
+        long end = venue.writer(2).publish(2000).acknowledged.lastKey();
+        venue.await("it has expired", () -> venue.sites.stream().allMatch(site -> site.state().oldest() > reader.delivered.lastKey()));
+
+        reader.program.resume();
+
+        assertThat(reader.awaitOrError(end).error).contains("has expired");
+        assertThat(reader.delivered).hasSize(100);
+        String sweep = Cluster.sweepName(venue.cluster.relays().getFirst(), 0);
+        assertThat(venue.relay.host().memory().exists(sweep)).isTrue();
     }
 
     private void requireCrowdLevelAfterOnePass() {
