@@ -189,7 +189,7 @@ class SweepTest {
         reader.program.resume();
 
         assertThat(reader.awaitOrError(end).error).contains("has expired");
-        assertThat(reader.delivered).hasSize(100);
+        assertThat(reader.delivered).isEqualTo(writer.acknowledged.headMap(reader.delivered.lastKey(), true));
         String sweep = Cluster.sweepName(venue.cluster.relays().getFirst(), 0);
         assertThat(venue.relay.host().memory().exists(sweep)).isTrue();
     }

@@ -134,7 +134,7 @@ final class SweepRider implements AutoCloseable {
         }
     }
 
-    /** All of a host's readers must choose alike: a node before a relay, whose sweep would cross the network, and then by address. */
+    /** All of a host's readers must choose alike: by rank, and then by address. */
     private FeedSource choose(long position, long nowNs) {
         FeedSource best = null;
         for (FeedSource other : selector.sources) {
@@ -145,11 +145,15 @@ final class SweepRider implements AutoCloseable {
             if (maySweep(other)
                     && mayHaveIt
                     && (other.has(Feeds.CURRENT | Feeds.RELAY) || other == selector.active())) {
-                boolean isAlike = best != null && other.has(Feeds.RELAY) == best.has(Feeds.RELAY);
-                best = best == null || (isAlike ? other.address < best.address : best.has(Feeds.RELAY)) ? other : best;
-            }
+                best = best == null || rank(other) < rank(best) || (rank(other) == rank(best) && other.address < best.address) ? other : best;
+}
         }
         return best;
+    }
+
+    /** A relay's sweep crosses the network, and publishers wait for a leader. */
+    private static int rank(FeedSource source) {
+        return source.has(Feeds.LEADING) ? 2 : source.has(Feeds.RELAY) ? 1 : 0;
     }
 
     /** A leader's disk is spared while any other source will do. */
