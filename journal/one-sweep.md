@@ -11,7 +11,20 @@ Each reader of shared memory must also copy and verify all that passes, which ta
 
 ## Results
 
-RESULTS
+Real processes at 2M messages a second of 120 bytes, with `bench/yardsticks/late-readers/run`. Three nodes kept their data on tmpfs, with one lane and no spinning. Every reader is a process of its own, and all hashes agreed in every run.
+
+**On 16 cores of a machine whose other 16 were overloaded.** Each row is one run. The nodes and the publisher had 7 to 11 of the cores. *Before* is 3e604f28.
+
+| case | before | with sweeps |
+|---|---|---|
+| 50 replays of ten topics, from up to 5 s back. The cores were short, so the stream ran at 0.9M to 3.6M. | None was level after 14 s. They were up to 5.8 GB behind, and the nodes had read 79 GB. | All were level after 6.3 s. The nodes read 36 GB. |
+| 16 replays of the whole stream, from up to 8 s back | not run | Level after 4.8 s, with 5.2 GB read. |
+| 8 replays of ten topics, from up to 6 s back | not run | Level after 3.1 s, which is 2.9 times the stream's rate. |
+| The only relay of 16 readers is killed, and relays again 2.2 to 2.4 s later | None was level after 14 s. They were up to 2.2 GB behind. | All were level 4.0 s after it began. |
+| 8 readers are frozen for 200 ms | not run | None was told. The publisher's p99 stayed at 1.1 to 1.5 ms. |
+| 8 readers are frozen for 3 s | not run | Level 2.7 s later. The publisher's p99 was 1.2 to 2.1 ms while they stood, and 12 ms in the second in which they woke. |
+
+In the last row all three nodes made a ring, the leader too, since a reader at first takes whichever node answers. A leader now ranks last, and a reader over UDP must stay for 250 ms.
 
 ## Choices that were argued, and not built
 

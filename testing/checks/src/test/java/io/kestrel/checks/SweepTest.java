@@ -89,7 +89,7 @@ class SweepTest {
         rig.hosts.forEach(node -> rig.fabric.throttle(node, host, 4 * STREAM_BYTES_PER_SECOND, 150_000));
         filter = Filter.client(1);
         rig.world.runFor(8 * SECOND);
-        List<Reader> crowd = crowd(20, 8 * SECOND);
+        List<LateReader> crowd = crowd(20, 8 * SECOND);
 
         for (int i = 0; i < 60; i++) {
             rig.world.runFor(100 * MS);
@@ -104,7 +104,7 @@ class SweepTest {
     @Test
     void crowdThatIsALittleLateDoesNotWaitForAReplayFromFarBack() {
         rig.world.runFor(40 * SECOND);
-        Reader farBack = new Reader(40 * SECOND);
+        LateReader farBack = new LateReader(40 * SECOND);
         rig.world.runFor(500 * MS);
 
         requireLevelWithin(3 * SECOND, crowd(10, 3 * SECOND));
@@ -116,15 +116,15 @@ class SweepTest {
     @Test
     void readersThatAreSlowerThanTheStreamLetACrowdPassAndMissNothing() {
         rig.world.runFor(12 * SECOND);
-        List<Reader> slow = crowd(5, 12 * SECOND);
+        List<LateReader> slow = crowd(5, 12 * SECOND);
         slow.forEach(reader -> reader.restNs = 16 * MS);
         rig.world.runFor(2 * SECOND);
-        List<Reader> quick = crowd(20, 10 * SECOND);
+        List<LateReader> quick = crowd(20, 10 * SECOND);
 
         // The slow ones take a third of the disk.
         requireLevelWithin(18 * SECOND, quick);
 
-        assertThat(slow).noneMatch(Reader::isLevel).allMatch(reader -> reader.next > reader.first);
+        assertThat(slow).noneMatch(LateReader::isLevel).allMatch(reader -> reader.next > reader.first);
         slow.forEach(reader -> reader.restNs = 0);
         requireLevelWithin(30 * SECOND, slow);
     }
@@ -132,15 +132,15 @@ class SweepTest {
     @Test
     void streamOfNewcomersFromTheStartHoldsUpNoEarlierReader() {
         rig.world.runFor(10 * SECOND);
-        List<Reader> early = crowd(5, 8 * SECOND);
-        List<Reader> newcomers = new ArrayList<>();
+        List<LateReader> early = crowd(5, 8 * SECOND);
+        List<LateReader> newcomers = new ArrayList<>();
 
-        while (!early.stream().allMatch(Reader::isLevel) && newcomers.size() < 40) {
-            newcomers.add(new Reader(Long.MAX_VALUE));
+        while (!early.stream().allMatch(LateReader::isLevel) && newcomers.size() < 40) {
+            newcomers.add(new LateReader(Long.MAX_VALUE));
             rig.world.runFor(700 * MS);
         }
 
-        assertThat(early).allMatch(Reader::isLevel);
+        assertThat(early).allMatch(LateReader::isLevel);
         requireLevelWithin(30 * SECOND, newcomers);
     }
 
@@ -149,7 +149,7 @@ class SweepTest {
         Program dying = host(rig.fabric.addMachine()).start("relay");
         Relay relay = startRelay(dying);
         rig.world.runFor(8 * SECOND);
-        List<Reader> crowd = crowd(10, 8 * SECOND);
+        List<LateReader> crowd = crowd(10, 8 * SECOND);
         rig.await("the sweep is under way", () -> relay.counters().get(Counter.SWEPT_BYTES) > 4 * SEGMENT_BYTES);
 
         dying.kill();
@@ -163,8 +163,8 @@ class SweepTest {
     @Test
     void riderWhoseKeyIsRevokedLosesItsSeat() {
         rig.world.runFor(20 * SECOND);
-        Reader revoked = new Reader(20 * SECOND);
-        Reader other = new Reader(20 * SECOND);
+        LateReader revoked = new LateReader(20 * SECOND);
+        LateReader other = new LateReader(20 * SECOND);
         rig.await("the sweep is under way", () -> count(Counter.SWEPT_BYTES) > 2 * SEGMENT_BYTES);
 
         rig.revoke(revoked.key);
@@ -184,7 +184,9 @@ class SweepTest {
         writer.publish(2000);
         venue.fabric.machines().forEach(machine -> machine.sleep(7200 * SECOND));
         long end = venue.writer(2).publish(2000).acknowledged.lastKey();
-        venue.await("it has expired", () -> venue.sites.stream().allMatch(site -> site.state().oldest() > reader.delivered.lastKey()));
+        venue.await(
+                "it has expired",
+                () -> venue.sites.stream().allMatch(site -> site.state().oldest() > reader.delivered.lastKey()));
 
         reader.program.resume();
 
@@ -204,18 +206,18 @@ class SweepTest {
         speed(() -> assertThat(count(Counter.REPLAY_BYTES_READ)).isLessThan(commit() * 2));
     }
 
-    private void requireLevelWithin(long limitNs, List<Reader> readers) {
+    private void requireLevelWithin(long limitNs, List<LateReader> readers) {
         long startNs = rig.world.nowNs();
-        boolean isLevel = rig.world.runUntil(() -> readers.stream().allMatch(Reader::isLevel), 3 * limitNs);
+        boolean isLevel = rig.world.runUntil(() -> readers.stream().allMatch(LateReader::isLevel), 3 * limitNs);
         long tookNs = rig.world.nowNs() - startNs;
         assertThat(isLevel).isTrue();
         speed(() -> assertThat(tookNs).isLessThanOrEqualTo(limitNs));
     }
 
     /** The oldest is so late, and the others are spread evenly down to a fifth of that. */
-    private List<Reader> crowd(int readers, long oldestNs) {
+    private List<LateReader> crowd(int readers, long oldestNs) {
         return IntStream.range(0, readers)
-                .mapToObj(i -> new Reader(oldestNs - oldestNs * i * 4 / 5 / readers))
+                .mapToObj(i -> new LateReader(oldestNs - oldestNs * i * 4 / 5 / readers))
                 .toList();
     }
 
@@ -245,7 +247,7 @@ class SweepTest {
                 .sum();
     }
 
-    private final class Reader {
+    private final class LateReader {
         final Key key = rig.key(Grant.Role.SUBSCRIBE, 0);
         final int first;
 
@@ -257,7 +259,7 @@ class SweepTest {
 
         private long restsUntilNs;
 
-        Reader(long lateNs) {
+        LateReader(long lateNs) {
             first = (int) Math.max(0, positions.size() - lateNs / (4 * MS));
             next = first;
             Program program = host.start("subscriber");

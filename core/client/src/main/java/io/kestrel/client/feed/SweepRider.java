@@ -145,8 +145,12 @@ final class SweepRider implements AutoCloseable {
             if (maySweep(other)
                     && mayHaveIt
                     && (other.has(Feeds.CURRENT | Feeds.RELAY) || other == selector.active())) {
-                best = best == null || rank(other) < rank(best) || (rank(other) == rank(best) && other.address < best.address) ? other : best;
-}
+                best = best == null
+                                || rank(other) < rank(best)
+                                || (rank(other) == rank(best) && other.address < best.address)
+                        ? other
+                        : best;
+            }
         }
         return best;
     }
