@@ -108,6 +108,18 @@ The runs at the peak stepped up to it after 8 s at 500k. Each is one run, and al
 
 In the last two runs all 2,000 sockets lost a packet. The publishers' p99 was 3.2 and 4.3 ms in the second before, and 1.7 and 1.5 ms in the second after. At 100k the slowest delivery then took 57 ms.
 
+The final build was run only on 16 cores of a busy machine, which also held the nodes and the load, behind one relay, for 7 s at 2M after a warm-up. Threads there waited for a core about as long as they ran.
+
+| sockets | relay's threads | deliveries a second | fell behind | delivery p50; p99 | readers' cores |
+|--:|--:|--:|--:|---|--:|
+| 40 | 2 | 1.6M | none | 2.4 ms; 24 ms | 2.3 |
+| 60 | 3 | 3.1M | none | 5.5 ms; 50 ms | 2.6 |
+| 80 | 3 | 3.6M | 29 | 0.3 s; 1.8 s | 3.1 |
+| 100 | 4 | 4.2M | 25 | 0.5 s; 1.2 s | 3.2 |
+| 100, with `mtu = 9000` | 4 | 4.8M | none | 0.4 s; 0.8 s | 2.8 |
+
+In the last two the cluster itself was short of cores, and acknowledged half a second late or more at the p99. So **60 is the most that has been shown to keep up.** A whole machine should carry more, and was not tried again.
+
 **The aim of 500 at the peak is missed.** Those want 24M deliveries a second. At the yardstick's 800 ns that is 19 cores, and the eight busy relay threads took 700 ns where it takes 370. Beside a cluster and its load, that is more than 32 cores.
-What stands in the way is cache misses at both ends, in proportion to deliveries. Still to try: one index for all of a relay's threads; a compact form that a cursor can read in place, which would also save a quarter of the bytes; and jumbo frames.
+What stands in the way is cache misses at both ends, in proportion to deliveries. Still to try: one index for all of a relay's threads; a compact form that a cursor can read in place, which would also save a quarter of the bytes; and jumbo frames on a quiet machine.
 Subscribers of one host should form a group, or read shared memory.
