@@ -37,7 +37,8 @@ So a probe timed when each node showed each position in shared memory. These are
 Whoever shares a core waits for a time slice of some milliseconds, and a follower's lag shows that. A reader's thread had four subscribers at about 50 ns a message each. It was 40% busy at the mean, and over 100% in a burst of three times the rate, so it worked off each stall slowly.
 We did not reproduce 60 ms.
 
-The benchmark's loaders now take only the cores that nodes and readers leave, and groups make the readers cheaper. TAIL
+The benchmark's loaders now take only the cores that nodes and readers leave, which is six here. Deliveries then had a p99 of 5.9 and 3.7 ms, against 6.1 and 4.2 for acknowledgments. In four groups the 20 took 2.6 cores, where they had spun on six, and had 8.0 against 6.1.
+Those runs were on family 26, with a later build, so they do not say what the loaders' change gains by itself. The cause lay in sharing one host, and nothing in the product was changed for it.
 
 ## What a delivery costs
 
@@ -68,7 +69,10 @@ No hash was wrong in any run. What failed was keeping up.
 | 1,400 and 1,600 of blocks in 20 groups, all on shared cores | All fell 3 to 9 s behind. | 80 to 90% busy, and then the collapse below. |
 | 5,000 with 400 sockets, for 60 s, with 3 cores for each node | The cluster took only 1.6M a second; in another run all readers expired. | The rest of the host was full, and it withheld up to 4 cores. |
 | 1,000 of blocks with the default `terms`, and one process frozen for 2 s | Once, all four relays fell behind for good. Once, the frozen ones took 24 s. | The collapse below; and a sweep of only 1.2 times the stream's rate. |
-| the same with `terms = 16` | The frozen ones were level in 3 s, and no other was told. | They never left the relay's memory. |
+| the same with `terms = 16` | The frozen ones were level in 3 to 5 s. In two runs of three no other was told. | They never left the relay's memory. The third was not traced. |
+| 5,000 with 400 sockets, for 5 s | None fell behind, at 356M deliveries a second. | A short run flatters: no run of 60 s did as well. |
+| 2,500 with 400 sockets on disk, for 60 s | The cluster took about 1M a second, twice for 5 s, and the busiest gateway waited 11 s. | Probably the disk that all three nodes shared. On tmpfs the longest wait was 1.6 s, which was not traced. |
+| 100 and 250 of ten topics over UDP | All fell behind, and the relays' eight threads took 7 cores. | Not traced. With 40, each cost its relay 0.12 of a core, which is 2.5 µs a delivery, so few messages can have shared a turn. |
 
 **The collapse.** A relay that trailed past the nodes' memory gave its late readers no seat in a sweep, so each replayed from the nodes. The two followers then had 16 and 21 sessions, and sent 1.5 GB/s of replay each.
 A feed's thread goes round its sessions, so each relay got a quarter of the stream, trailed further, and lost the rest of its readers. A relay that trails [now gives seats](one-sweep.md).
@@ -84,5 +88,7 @@ To provoke it we added `pause-relays`, which freezes all four for 2 s. There wer
 **None gained on the stream, so this case is open.** The rule about turns ("Keep a feed's thread for its relays while a crowd of subscribers trails") was reverted, as one run could not tell its gain from noise.
 What stands in the way: each follower has one feed thread, which took a third to a half of a core for each relay at an MTU of 1,500, and gave 0.6 to 0.75 GB/s here. Four relays need 1.16 GB/s merely to hold their place.
 The readers' compilers also took three cores, as code for replays ran for the first time. More feed threads on a node are untried.
+
+**Cores of their own.** Before `--subscriber-cores`, groups waited for a core for a quarter to half as long as they ran, though the host had idle ones. With it, that fell to a tenth or less, and an overloaded group no longer took cores from the feeds.
 
 **Wake-ups.** An ordinary subscriber of the whole stream cost 0.2 to 0.27 of a core, of which about half is its naps of 20 µs. Ten of them kept two to five threads waiting for a core. A longer nap would cost latency, and was not tried.

@@ -60,3 +60,53 @@ The disk had a request outstanding for 94% of the time, and took 835 MB a second
 
 **What follows.** The machines are busy with work that is repeated, so each gets less to do: one copy for many subscribers, one replay for all who are late, fewer datagrams for the lanes, and fewer passes over each byte.
 Credit must not starve the busiest gateway when commits are slow.
+
+## With groups, sweeps, sets of topics and the long pace
+
+**The run.** `bench/fan-out symbols-400` on tmpfs, for 60 s: 400 gateways on 400 sockets, 2M execution reports a second, and 5,010 subscribers in 14 processes behind four relays. Sixty read the whole stream, and the rest ten topics of 5,000.
+Each node had four cores of one 32-core virtual machine (AMD EPYC with AVX-512), and all else shared the other 20. The host withheld 0.8 of a core. **This is the full size, and it did not hold:** groups fell behind, and the place of 1,238 subscribers expired.
+Beside it is `bench/fan-out blocks` on tmpfs, the largest crowd that held: 1,010 of the whole stream and one publisher, with a freeze, a relay's restart and the leader's death. Each is one run. [The other runs](the-crowd-at-full-size.md) are apart.
+
+**The limit** for delivery is again the CRC32C of the bytes that each asked for, at 50 GB/s a core. For a handler that is called for each message it is the 5 ns of the best prototype. The limit for an acknowledgment is the floor on tmpfs, 0.15 to 0.2 ms and 0.5 at the p99, which was not run again.
+
+| | typical | slowest 1% | limit | over the limit |
+|---|--:|--:|--:|--:|
+| 5,010: acknowledgment | 3.3 ms | 737 ms | 0.2; 0.5 | 17x; 1,500x |
+| 5,010: delivery | 32 ms | 2,230 ms | 1.5 cores | 8.3 cores in groups, 5.5x |
+| 1,010: acknowledgment | 1.2 ms | 363 ms | 0.2; 0.5 | 6x; 700x |
+| 1,010: delivery, the faults included | 8.6 ms | 1,880 ms | 5.8 cores | 12.2 cores in groups, 2.1x; it was 42x for 50 |
+| 1,010: the leader is killed, longest wait | | 15 ms | about 2 | 8x |
+| 4 subscribers, 400 sockets, on disk, four cores a node, 10 s | 3.3 ms | 17 ms | | |
+
+**By stage,** with 5,010. Cells are the mean in µs among the messages around the median, and around the p99.
+
+| stage | typical | slowest 1% | the message is |
+|---|--:|--:|---|
+| before the library takes it | 42 | 689,720 | waiting for credit, or for its loader's core |
+| in the gateway, and on the way to a lane | 1,003 | 36,197 | waiting for its gateway's pace |
+| until it has a position | 377 | 987 | waiting for a thread, and computed on |
+| to the follower, and its report back | 658 | 940 | sent, and waiting for a thread |
+| for the write before, and written | 221 | 426 | on tmpfs |
+| answered | 1,035 | 3,274 | waiting for its lane's pace, and for its loader |
+
+So a typical message waits for a pace or a loader for 62% of its time, and is sent or waits for a node's thread for 31%. **By gateway,** half had a p99 under 235 ms, 90% under 302, and the last 1,946.
+
+**By thread,** in cores, from the kernel's accounts over 8 s.
+
+| | 5,010: running | waiting for a core | 1,010: running | waiting for a core |
+|---|--:|--:|--:|--:|
+| groups | 8.3 | 2.4 | 12.2 | 0.9 |
+| the ten witnesses | 1.8 | 5.8 | 2.8 | 2.6 |
+| relays | 1.5 | 1.9 | 1.4 | 1.0 |
+| the load generator | 4.6 | 1.3 | 1.0 | 0 |
+| the nodes' lanes | 1.7 | 0.5 | 0.4 | 0.3 |
+| their consensus, replication, writing and hashing | 3.4 | 2.2 | 3.8 | 2.1 |
+| their feeds | 1.4 | 0.5 | 1.1 | 0.7 |
+
+**Why the last were last.**
+
+- With 5,010, more work. The 20 shared cores were nearly full, and each group's thread was 70% busy. The cluster stalled in the warm-up, and the burst that followed left groups up to 2.4 GB behind. From the tenth second on, those that were left kept within about half a second.
+- With 1,010, deliveries waited for the faults: a frozen process has a quarter of them. The publisher's slowest 1% waited for credit, and that was not traced. It was not at the faults, where no message waited over 59 ms.
+
+**What stands in the way.** A CRC32C for each of 2,000 takes 22 cores of this processor at full load, and twice that with a reserve, so that job needs two hosts. A topic's delivery takes 27 ns, half of it in the handler, so 5,000 with a reserve need 16 cores.
+Those do not fit beside three nodes, 400 gateways, four relays and ten witnesses. The next gains are in the naps of ordinary subscribers, and in a second feeding thread for a node.
