@@ -17,6 +17,8 @@ final class FlushQueue<S extends FlushQueue.Entry> {
     static final int RECEIVED_PER_SENT = 16;
 
     static final int ANSWERS_TO_GO_FIRST = 3;
+    /** A session that owes this many goes before those too. Otherwise its window would fill while a busy lane goes round all the others. */
+    static final int URGENT_ANSWERS = 100;
     /** One datagram in this many is kept for the session that has waited longest. */
     private static final int DATAGRAMS_PER_RESERVED = 4;
 
@@ -24,6 +26,7 @@ final class FlushQueue<S extends FlushQueue.Entry> {
     static class Entry {
         private boolean isInOrder;
         private boolean isPreferred;
+        private boolean isUrgent;
         private int owedAnswers;
     }
 
@@ -31,6 +34,8 @@ final class FlushQueue<S extends FlushQueue.Entry> {
     private final ArrayDeque<S> inOrder = new ArrayDeque<>();
     /** These are in {@link #inOrder} too. Flushing a session that has nothing to send costs next to nothing. */
     private final ArrayDeque<S> preferred = new ArrayDeque<>();
+    /** And so are these. */
+    private final ArrayDeque<S> urgent = new ArrayDeque<>();
 
     /** @param flush sends what a session has, and returns whether that took a datagram. It may add the session again. */
     FlushQueue(Predicate<S> flush) {
@@ -38,7 +43,7 @@ final class FlushQueue<S extends FlushQueue.Entry> {
     }
 
     boolean isEmpty() {
-        return inOrder.isEmpty() && preferred.isEmpty();
+        return inOrder.isEmpty() && preferred.isEmpty() && urgent.isEmpty();
     }
 
     void add(S session) {
@@ -58,6 +63,10 @@ final class FlushQueue<S extends FlushQueue.Entry> {
             entry.isPreferred = true;
             preferred.add(session);
         }
+        if (entry.owedAnswers >= URGENT_ANSWERS && !entry.isUrgent) {
+            entry.isUrgent = true;
+            urgent.add(session);
+        }
     }
 
     /**
@@ -68,6 +77,11 @@ final class FlushQueue<S extends FlushQueue.Entry> {
     boolean flushRound(int received) {
         int left = Math.max(MIN_DATAGRAMS_PER_ROUND, received / RECEIVED_PER_SENT);
         int reserved = left / DATAGRAMS_PER_RESERVED;
+        while (left > reserved && !urgent.isEmpty()) {
+            S session = urgent.remove();
+            ((Entry) session).isUrgent = false;
+            left -= flushOne(session);
+        }
         while (left > reserved && !preferred.isEmpty()) {
             S session = preferred.remove();
             ((Entry) session).isPreferred = false;

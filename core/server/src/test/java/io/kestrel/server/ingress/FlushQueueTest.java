@@ -46,6 +46,16 @@ class FlushQueueTest {
     }
 
     @Test
+    void aSessionThatOwesVeryManyGoesBeforeThoseThatOweSeveral() {
+        sessions.forEach(session -> answer(session, ANSWERS_TO_GO_FIRST));
+        answer(sessions.getLast(), FlushQueue.URGENT_ANSWERS);
+
+        queue.flushRound(0);
+
+        assertThat(sent).startsWith(sessions.getLast(), sessions.getFirst());
+    }
+
+    @Test
     void busySessionsCannotStarveAQuietOne() {
         Session quiet = new Session();
         sessions.forEach(session -> answer(session, 100));
