@@ -35,6 +35,8 @@ final class CoalescingDelay {
 
     /** So hand-offs add at most this part of the pace to a message's wait. */
     private static final int HAND_OFFS_PER_PACE = 12;
+    /** A longer gap would save few more wake-ups, and the pipe to the sequencer might fill meanwhile. */
+    private static final long MAX_HAND_OFF_GAP_NS = TimeUnit.MICROSECONDS.toNanos(300);
 
     private static final double SATURATED_LOAD = 0.92;
     private static final long SATURATED_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -66,7 +68,7 @@ final class CoalescingDelay {
      * hand-offs are gathered too, as in interrupt moderation. The times are multiples of a power of two, so that the lanes' coincide.
      */
     long nextHandOffNs(long nowNs) {
-        long gapNs = Long.highestOneBit(TimeUnit.MICROSECONDS.toNanos(micros()) / HAND_OFFS_PER_PACE);
+        long gapNs = Long.highestOneBit(Math.min(MAX_HAND_OFF_GAP_NS, TimeUnit.MICROSECONDS.toNanos(micros()) / HAND_OFFS_PER_PACE));
         return gapNs == 0 ? nowNs : (nowNs + gapNs) & -gapNs;
     }
 
