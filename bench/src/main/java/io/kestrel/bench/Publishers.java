@@ -155,11 +155,12 @@ final class Publishers implements AutoCloseable {
 
     /**
      * Loaders spin, and a spinning thread that shares a core holds up its neighbour for milliseconds. So they take only the cores that the
-     * readers, relays and nodes leave, unless the rate needs more. Beside the nodes they take at most a third of the host.
+     * readers, relays and nodes leave, unless the rate needs more. Beside the nodes they take at most a third of the host. Apart from
+     * them they leave half of their cores idle, since a core may share its hardware with a node's.
      */
     private int threadCount(double rate, int readerThreads) {
         boolean isApart = rig.plan().keepsNodesApart();
-        double spare = Rig.CORES * (isApart ? 1 : 1 - NODES_SHARE_OF_CORES) - readerThreads;
+        double spare = Rig.CORES * (isApart ? 0.5 : 1 - NODES_SHARE_OF_CORES) - readerThreads;
         double wanted = Math.max(
                 Math.min(rate / EASY_RATE_PER_LOADER, Math.max(spare, Math.floorDiv(Rig.CORES, 10))),
                 rate / FULL_RATE_PER_LOADER);
