@@ -58,6 +58,10 @@ Under 1 ms a run is one datagram, so large hosts behave as before.
 With hand-offs at most every 150 µs, and at the same moments in both lanes, a run gave 2.8 / 9.2 against 2.9 / 10.4. Its best tenth of slices had a p99 of 5.9 against 7.5.
 On family 25, 200 µs gave 4.8 / 11.6 against 4.7 / 14.4. That is near the noise, but twice the same way. The gap is now at most a twelfth of the pace, and so nothing without one.
 
+**The busiest gateway's window.** The slices' medians hid a fault of the second design. Whole runs had p99s of 56 and 71 ms with no drop, and over half of that was before the lane.
+The busiest gateway's window holds under 6 ms of its traffic, and a saturated lane takes about half of that to go round its sessions. So after any stall that gateway could hardly catch up.
+Sessions that owe 100 answers now go before all others. One run then had a p99 of 17 ms, with 5.6 before the lane. That is few runs, and in the one of 71 a follower was rehearsing.
+
 **When a pace is futile.** A lane can also be busy with bytes, or with shared memory. A longer pace would then only delay the light gateways, so it falls while a lane has under 30,000 exchanges a second.
 At first that rule also held for a lane whose code was not yet compiled, which needs the pace most. A standing backlog of small datagrams now overrides it.
 

@@ -68,7 +68,8 @@ final class CoalescingDelay {
      * hand-offs are gathered too, as in interrupt moderation. The times are multiples of a power of two, so that the lanes' coincide.
      */
     long nextHandOffNs(long nowNs) {
-        long gapNs = Long.highestOneBit(Math.min(MAX_HAND_OFF_GAP_NS, TimeUnit.MICROSECONDS.toNanos(micros()) / HAND_OFFS_PER_PACE));
+        long gapNs = Long.highestOneBit(
+                Math.min(MAX_HAND_OFF_GAP_NS, TimeUnit.MICROSECONDS.toNanos(micros()) / HAND_OFFS_PER_PACE));
         return gapNs == 0 ? nowNs : (nowNs + gapNs) & -gapNs;
     }
 
