@@ -11,11 +11,14 @@ import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.SupplyDecoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** What a subscriber may do about a stall. All times are virtual. */
@@ -113,13 +116,25 @@ class FanOutTest {
         rig.await("a sweep has begun", () -> memory.exists(name));
         TermBuffers sweep = TermBuffers.attach(memory.open(name, true).buffer());
         rig.await(
-                "the sweep is a stride ahead",
-                () -> !delivered.isEmpty() && sweep.commit() > delivered.getLast() + Rig.SEGMENT_BYTES / 4);
+                "the reader rides it, and is a stride behind",
+                () -> delivered.size() > sender.positions.size() / 4
+                        && sweep.commit() > delivered.getLast() + Rig.SEGMENT_BYTES / 4);
+        long damaged = sweep.commit() - Long.BYTES;
+        AtomicLong supplies = new AtomicLong();
+        SupplyDecoder supply = new SupplyDecoder();
+        Wire wire = new Wire(rig.cluster.settings().datagramBytes());
+        rig.tap(datagram -> {
+            int type = wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length);
+            if (type == SupplyDecoder.TEMPLATE_ID && wire.read(supply) && supply.position() <= damaged) {
+                supplies.incrementAndGet();
+            }
+        });
 
-        sweep.ring().putLong(sweep.commit() - Long.BYTES, ~sweep.ring().getLong(sweep.commit() - Long.BYTES));
+        sweep.ring().putLong(damaged, ~sweep.ring().getLong(damaged));
 
         rig.await("all are delivered", () -> delivered.size() >= sender.positions.size());
         assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
+        assertThat(supplies).as("it met the damage").hasPositiveValue();
     }
 
     private void replayBesideAFollower() {

@@ -93,8 +93,7 @@ class SweepTest {
 
         for (int i = 0; i < 60; i++) {
             rig.world.runFor(100 * MS);
-            // The node's probe of the link's rate can cost it 200 ms, once.
-            speed(() -> assertThat(commit() - relay.commit()).isLessThan(STREAM_BYTES_PER_SECOND / 2));
+            speed(() -> assertThat(commit() - relay.commit()).isLessThan(STREAM_BYTES_PER_SECOND / 5));
         }
 
         requireLevelWithin(4 * SECOND, crowd);
@@ -122,7 +121,7 @@ class SweepTest {
         List<LateReader> quick = crowd(20, 10 * SECOND);
 
         // The slow ones take a third of the disk.
-        requireLevelWithin(18 * SECOND, quick);
+        requireLevelWithin(14 * SECOND, quick);
 
         assertThat(slow).noneMatch(LateReader::isLevel).allMatch(reader -> reader.next > reader.first);
         slow.forEach(reader -> reader.restNs = 0);

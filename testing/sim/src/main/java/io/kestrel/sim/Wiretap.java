@@ -13,6 +13,7 @@ import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
+import io.kestrel.transport.wire.SeatDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 import io.kestrel.transport.wire.TakeOverDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
@@ -36,6 +37,7 @@ final class Wiretap {
     private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
     private final ReportDecoder report = new ReportDecoder();
     private final CanvassDecoder voteRequest = new CanvassDecoder();
+    private final SeatDecoder seat = new SeatDecoder();
     private final DemandDecoder demand = new DemandDecoder();
     private final VoteDecoder vote = new VoteDecoder();
     private final List<Queue<Datagram>> ballots = new ArrayList<>();
@@ -126,6 +128,11 @@ final class Wiretap {
         }
         switch (type) {
             case SupplyDecoder.TEMPLATE_ID -> sender.standing.onServed("part of the stream");
+            case SeatDecoder.TEMPLATE_ID -> {
+                if (seat.wrapAndApplyHeader(view, 0, header).sweep() >= 0) {
+                    sender.standing.onServed("a seat in a sweep");
+                }
+            }
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(sender, venue.memberAt(datagram.to()));
             case ReportDecoder.TEMPLATE_ID -> onReport(sender);
             case VoteDecoder.TEMPLATE_ID -> onVote(sender, venue.memberAt(datagram.to()));
