@@ -107,3 +107,34 @@ Only the rarer yield was kept. On family 26 it also saved half a core, at the sa
 **Three cores are out of reach without a pace:** unbatched, the lanes were busy for 1.9 cores, beside the sequencer, the writer and a replicator.
 The median of 84 µs was 15 to the lane, 10 to a position, 17 to a follower, 10 on its disk, 15 for its report, and 20 for the answer. The floor has the same four hops, at about 10 each.
 Ours add hand-offs, the cipher, and queueing on shared threads, at 5 to 10 µs a hop. No one stage holds the difference.
+
+## Whole runs
+
+With four cores of family 26 for each node and four for the load, `--warmup 18s`, and 4 to 5 s measured. The host's other 16 cores were overloaded. *Withheld* is over all 32, for the whole run of about 28 s.
+
+| case | sequenced | p50 / p99, ms | dropped in the measured seconds | withheld, core-seconds |
+|---|--:|--:|--:|--:|
+| the peak | 2.0M | 2.0 / 17; 2.6 / 17 | 0; 0 | 5; 16 |
+| `bench/schedule microbursts`, a new seed | 2.0M | 2.7 / 17 | 0 | 8 |
+| `bench/schedule opening`, before the busiest were answered first | all | 2.9 / 18 | 0 | 2 |
+| the leader is killed | 2.0M | 3.7 / 39, and a longest wait of 62 | 0 | 43 |
+
+Drops are the nodes' sockets' counts, from the first measured second's end to the last one's start. **Three of these five runs dropped datagrams before that,** up to 71,000, in a warm-up that meets cold code with the full peak.
+
+**The aim of a p99 of 5 ms is missed.** The leader uses 3.6 of its 4 cores, and the pace is about 2.5 ms. Of a median of 2.6 ms, 1.0 passes before the lane, 0.9 until the commit, and 0.7 on the way back.
+The replicators wait for a core for longer than they run. The best tenth of slices had a p99 of 6 to 7 ms, so the host's noise is not the whole miss. Only a cheaper answer, or fewer cycles for each byte, would leave the cores idle enough.
+
+The last build was also run on a machine of family 25 from which the host withheld two to six of 32 cores throughout, with 20 spinning loaders. **Nothing held its usual figures there, and the peak on four cores was not held:**
+0.9M to 1.9M were sequenced, with drops, against 0.9M for the old pace. Five nodes got 1.5M. On a quieter such machine the first design had held 2M, at 4.5 / 19, and with five nodes at 13 / 130.
+The benchmark now spins half as many loaders.
+
+## Left open
+
+- **The peak on disk, on a large host, has no quiet comparison of old and new.** On that disturbed machine the new gave 14 / 40 and 17 / 75, and the old 11 / 53. On tmpfs they gave 8.0 / 41 and 1.6 / 22, with more withheld from the new.
+  Time without a core counts as busy, so a disturbed host may get too long a pace. With three lanes on 16 cores at 1M, the new build gave 0.63 / 7.0, and the build before all this speed work 0.68 / 16.
+- **Seven cores at the peak cost latency.** With `lanes = 3` and the first design the leader took 7.4 cores, at 2.8 / 18. Six lanes and the old pace took 10.6, at 1.2 / 4.4. The default stays six.
+- **4,000 sockets at 2M** held, at 8.8 / 26 in a usual slice with the first design; the old pace had 6.4 / 33 for a whole run. No pace from 0.5 to 3 ms changed that. Most such gateways send more rarely than that, so there is nothing to gather.
+  Ten loaders were full, and 6.6 ms of the median were theirs: the offer, and the way back.
+- **4,000 gateways through relays** did not hold 4M: 2.4M with four relays, on a machine with no core to spare. The busiest gateways fall behind, as [before](crowded-relays.md).
+  At 2M on the disturbed machine, the new build sequenced 1.2M and the old pace 1.8M, again with more withheld from the new. So waiting one pace between sweeps, and not four, is not shown to be harmless.
+  A turn that grows with a link's tunnels was written, but could not be judged, and is not in.
