@@ -24,3 +24,29 @@ It copies into the term buffers itself. Heartbeats, votes and reports stay where
 **The limit of 5 s came later.** A thread that was cold, or had lost its core, measures a low rate for itself, and would have kept the second receiver for good.
 
 **A first rule was too eager.** Without a least number of cycles, a single burst called the second receiver in 91 of 120 simulated runs, whose windows are tiny. Random runs now reach it by slowing the consensus thread.
+
+## What it gains
+
+These runs had 32 cores of an EPYC without AVX-512, libgcrypt, tmpfs, one subscriber, `disk_budget=1GiB` and 4 s after 6 s of warm-up. **They are weak evidence.** A limit of time in our script ended every run before its report,
+so there are no latencies and no final check, only the median of the answers in each second. In the rows with a dagger the host also withheld 64 to 108 core-seconds. The runs from 8 sockets had 4,000 gateways.
+
+| offered | M a second | without the second receiver |
+|---|--:|--:|
+| 8M from 8 sockets † | 6.5 | 5.1 |
+| 10M, and 12M † | 6.8, 7.1 | |
+| 12M, profiled, on a quiet host | 4.7, with one follower catching up | |
+| 8M from 8 sockets for 60 s, on a quiet host | 8.0, but catch-ups began 652 times | |
+| 8M, 7M and 6M from 400 sockets † | 6.7, 4.6, 2.9 | 5.9 at 6M |
+| 6M from 400 sockets for 60 s † | 6.0 | |
+| 6M from 400 sockets with `mtu=1500` | 5.95 | 4.2 and 5.3, [earlier](jumbo-frames.md) |
+| 2M with `mtu=1500`, the JDK's cipher and four subscribers | 1.4 | held [earlier](jumbo-frames.md), with no subscriber |
+
+So **8M from 400 sockets and 12M from 8 are both missed,** and the peak's p99 has not been timed with this change. The two last rows are from different builds, and the JDK's 1.4M is not explained.
+The 652 catch-ups were not traced. Probably one follower fell out of the leader's memory, and then could not outrun a disk that keeps one second of the stream: a catch-up has neither jumbo frames nor a second thread.
+
+**What stands in the way.** In the profile at 12M, the sequencer was full, with a third of its time in the client table, and the first sealing thread was at 92%. The replicators were at 89% each, and a follower's two threads had little left.
+No single thread is the limit any more, so 12M on this processor needs the table off the sequencer, stripes, and a cheaper seal together.
+
+## Under faults
+
+With the JDK's cipher and messages of 1,000 bytes, a paused follower made most followers start their second receiver, and the leader was then killed. With three nodes and with five, every message was acknowledged and read, and the longest gaps were 14 and 19 ms.

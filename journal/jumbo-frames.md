@@ -30,4 +30,13 @@ One build with `--set mtu=1500` and without, on a quiet VM with 32 cores of an E
 | the same with only the JDK's cipher | 755 / 4,964 | 639 / 4,575 |
 
 With `mtu=9000` for the gateways too, 10M from 8 sockets gave 5.7M\*: no more, as the follower was the limit.
-**A wrong belief** was that the JDK's cipher could not hold the peak. It did here even at 1,500. The earlier 1.9M was taken under an offer of 8M, on a contended host.
+The JDK's cipher held the peak here even at 1,500. The earlier 1.9M was taken under an offer of 8M, on a contended host; but [a later run](a-second-receiver.md#what-it-gains) at 1,500 reached only 1.4M.
+
+## On a real kernel
+
+In a network namespace of its own, with the nodes on loopback:
+
+- At 1M a second, the interface's MTU fell from 9,000 to 1,500. The kernel made fragments in the next 1.2 s, and none afterwards. The longest wait was 18 ms.
+- At 500k, a firewall silently dropped every packet over 1,500 bytes for 4 s. It dropped 34, and the longest wait was 8 ms.
+
+Neither run had an election or a wrong answer.

@@ -24,7 +24,7 @@ and every replay would then run at SHA-256's speed, a quarter of NH's. Sealing a
 
 ## Recent positions
 
-Without them, which is no option, a follower's client table fell from 23 to 5 ns, and 6M from 400 sockets had a p50 / p99 of 1.1 / 3.5 ms instead of 1.5 / 6.5. That was when the follower's thread was the limit. With a second receiver, it is half idle.
+Without them, which is no option, a follower's client table fell from 23 to 5 ns, and 6M from 400 sockets had a p50 / p99 of 1.1 / 3.5 ms instead of 1.5 / 6.5. That was when the follower's thread was the limit. With a second receiver it has room, but the sequencer's table [still counts](a-second-receiver.md#what-it-gains) at 12M.
 
 | option | verdict |
 |---|---|
