@@ -53,6 +53,9 @@ public final class GroupMember implements AutoCloseable {
     /** The history in which it last had a slot, and so in which its position is valid. */
     History history;
 
+    /** For how long its last reader had had no source when it left. */
+    long waitedNs;
+
     boolean isLive;
     volatile boolean isBehind;
     volatile boolean lacksSource;

@@ -75,6 +75,7 @@ final class GroupReader implements Subscriber.Handler {
     /** It starts at a time that it has not yet seen pass, so its position does not say where its members start. */
     private boolean awaitsTime;
 
+    private boolean hasPolled;
     private boolean wasLive;
     private long seenTick;
     private boolean hasTicked;
@@ -141,6 +142,7 @@ final class GroupReader implements Subscriber.Handler {
 
     void remove(GroupMember member) {
         member.position = awaitsTime ? GroupMember.UNPLACED : member.position();
+        member.waitedNs = subscriber.sourceWatch().waitedNs();
         member.reader = null;
         hasShrunk = true;
         if (member.slot < 0) {
@@ -186,6 +188,10 @@ final class GroupReader implements Subscriber.Handler {
         passed = subscriber.position();
         if (subscriber.isLocated()) {
             admitUpTo(passed);
+        }
+        if (!hasPolled) {
+            hasPolled = true;
+            members().forEach(this::matchSource);
         }
         if (wasLive != subscriber.isLive()) {
             wasLive = !wasLive;

@@ -18,6 +18,9 @@ final class SourceWatch implements AutoCloseable {
     private final long limitNs;
 
     private long offset = -1;
+    /** Reading up to here repeats what an earlier subscriber has read, and so shows no source. */
+    private long repeatedEnd = -1;
+
     private long lookedNs;
     private long waitedNs;
     private volatile boolean lacksSource;
@@ -36,13 +39,27 @@ final class SourceWatch implements AutoCloseable {
         return lacksSource;
     }
 
+    /** For how long it has had no source, as far as that has been counted. */
+    long waitedNs() {
+        return waitedNs;
+    }
+
+    /** Before the first poll: takes over the wait of a subscriber that had reached that offset. The handler is not told of a loss that this implies. */
+    void goOnFrom(long reachedOffset, long earlierWaitNs, long nowNs) {
+        repeatedEnd = reachedOffset;
+        waitedNs = earlierWaitNs;
+        lookedNs = nowNs;
+        lacksSource = waitedNs >= limitNs;
+    }
+
     /**
      * Called at the end of each poll.
      *
      * @throws KestrelException if every node that it may use has left the cluster
      */
     void poll(Subscriber.Handler handler, boolean isLocated, long nowNs) {
-        boolean isServed = cursor.offset() != offset || (sources.isCurrent(nowNs) && !sources.isUnsupplied());
+        boolean hasAdvanced = cursor.offset() != offset && cursor.offset() > repeatedEnd;
+        boolean isServed = hasAdvanced || (sources.isCurrent(nowNs) && !sources.isUnsupplied());
         waitedNs = isServed ? 0 : waitedNs + Math.min(nowNs - lookedNs, limitNs / STEPS_PER_LIMIT);
         offset = cursor.offset();
         lookedNs = nowNs;

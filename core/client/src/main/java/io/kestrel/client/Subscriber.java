@@ -277,6 +277,10 @@ public final class Subscriber implements AutoCloseable {
         return cursor;
     }
 
+    SourceWatch sourceWatch() {
+        return sourceWatch;
+    }
+
     SubscriberSources sources() {
         return sources;
     }

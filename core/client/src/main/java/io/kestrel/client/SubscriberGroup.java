@@ -284,6 +284,16 @@ public final class SubscriberGroup implements AutoCloseable {
         if (start instanceof Move move) {
             subscriber.keepToStream(move.streamId);
             subscriber.goOnFrom(move.history, move.stride, first.position, move.isLive);
+            long reached =
+                    members.stream().mapToLong(member -> member.position).max().orElseThrow();
+            long waitedNs =
+                    members.stream().mapToLong(member -> member.waitedNs).max().orElseThrow();
+            subscriber
+                    .sourceWatch()
+                    .goOnFrom(
+                            move.history.offsetOf(reached),
+                            waitedNs,
+                            host.clock().nanoTime());
         } else if (first.resumedFrom != null) {
             subscriber.expect(first.resumedFrom);
         }

@@ -389,6 +389,27 @@ class GroupTest {
         members.forEach(each -> assertThat(each.notices).containsExactly("source lost", "source found"));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"AUTO", "UDP"})
+    void memberThatMovesDuringAnOutageIsNotToldThatItHasEnded(Via via) {
+        open(via);
+        Member moving = join(From.LIVE, Filter.ALL);
+        join(From.LIVE, Filter.ALL);
+        awaitLocated();
+        publishInBackground(5, MS);
+        readAll(5);
+
+        Arrays.stream(rig.programs).forEach(Program::pause);
+        moving.member.stepAside();
+        pollFor(4 * SECOND);
+
+        assertThat(mostReaders).isEqualTo(2);
+        members.forEach(each -> assertThat(each.notices).containsExactly("source lost"));
+        Arrays.stream(rig.programs).forEach(Program::resume);
+        pollUntil("all are level", () -> members.stream().noneMatch(each -> each.member.isBehind()));
+        members.forEach(each -> assertThat(each.notices).containsExactly("source lost", "source found"));
+    }
+
     @Test
     void handlerThatClosesTheGroupIsTheLastToBeCalled() {
         open(Via.AUTO);
