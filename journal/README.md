@@ -292,3 +292,4 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [An independent check of encryption and expiry](check-of-encryption-and-expiry.md)
 - [Tests that were changed for 0.3.0](tests-changed-for-0.3.0.md)
 - [An independent check of the manual](check-of-the-manual.md)
+- [An independent check of the tests changed since 3e604f28, and of the new reading code](check-of-tests-for-shared-reading.md)
