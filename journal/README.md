@@ -293,3 +293,4 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Tests that were changed for 0.3.0](tests-changed-for-0.3.0.md)
 - [An independent check of the manual](check-of-the-manual.md)
 - [An independent check of the tests changed since 3e604f28, and of the new reading code](check-of-tests-for-shared-reading.md)
+- [An independent check of groups, sweeps, sets and early outputs](check-of-groups-sweeps-and-sets.md)
