@@ -106,3 +106,8 @@ The first version passed all 40 tests of SoupBinTCP without once using the group
 ## Size
 
 Groups add about 1,500 lines to `core`, against a budget of 450. They replace nothing there, since the lone subscriber stays.
+
+## A member that moves in an outage
+
+An independent check stopped a majority, and had one handler block in `onSourceLost`. Its neighbours moved to a new reader, which had not yet waited for a source, so they were told that it was back. Eight slow members were told of the outage 1.1 s apart, the last after 10.3 s.
+A member now takes its wait with it, and the new reader counts no progress before that member's position. The last is told after 3.2 s.

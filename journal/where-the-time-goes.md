@@ -110,3 +110,21 @@ So a typical message waits for a pace or a loader for 62% of its time, and is se
 
 **What stands in the way.** A CRC32C for each of 2,000 takes 22 cores of this processor at full load, and twice that with a reserve, so that job needs two hosts. A topic's delivery takes 27 ns, half of it in the handler, so 5,000 with a reserve need 16 cores.
 Those do not fit beside three nodes, 400 gateways, four relays and ten witnesses. The next gains are in the naps of ordinary subscribers, and in a second feeding thread for a node.
+
+## The same build on a quiet host, beside the first
+
+The runs of the last section shared a full host. These had a quiet 32-core virtual machine without AVX-512, and four subscribers or one. The two builds took turns, three times. Cells are p50 / p99 in ms, of the median run and then the worst.
+[The manual](../docs/internals/performance.md#release-030) has the flags. The newer build holds many changes, whose own entries time them alone as far as that was done.
+
+| | 3e604f28 | a8b778fd or a6a20a5f | the floor |
+|---|---|---|---|
+| the peak on disk | 1.08 / 3.9; 1.11 / 4.1 | 1.00 / 2.9; 1.03 / 3.0 | 0.58 / 0.90; 0.63 / 1.01 |
+| the peak on tmpfs | 0.38 / 1.6; 0.52 / 1.7 | 0.35 / 1.4; 0.41 / 1.5 | |
+| the peak through four relays | 0.72 / 6.0; 1.19 / 8.6 | 0.47 / 4.6; 0.49 / 4.8 | |
+| 5M a second on tmpfs | 5.4 / 195; 10.7 / 721, at 4.7M | 0.92 / 4.5; 0.94 / 5.0 | |
+| the peak on nodes of four cores | not run | 1.87 / 9.0; 2.7 / 13.7 | |
+
+So an acknowledgment is at 1.7 times the limit typically, and 3.3 times in the slowest 1%. Among those, the write and the wait for the write before take 1.7 to 2.0 ms of the 2.9, while the floor's whole p99 on the same disk is 0.9.
+**That is what stands in the way:** our writes have a longer tail than the floor's, and we have not found why.
+
+A run on a host that withheld cores had suggested that the long pace made tmpfs and relays worse. On a quiet host it does not. But time that a host withholds counts as a busy lane, and so lengthens the pace.

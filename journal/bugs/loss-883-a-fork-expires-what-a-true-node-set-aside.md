@@ -21,7 +21,7 @@ In 7100233 it has room, and the order is a committed record of the log that it h
 | Only an order that the operator also said to this process | Built, and it held the seeds. But `ManualExpiryTest` then failed: a full node that was merely down during the order no longer freed itself. We had not run that class. |
 | **Only if the last whole segment that was set aside has the present log's seal** | A node that was merely down has a prefix of the stream, and one beside a fork has not. Each file's own hash had been checked, but that passes all that the streams share. |
 
-For the second cause, a node takes nothing back until it has caught up, and so knows every order.
+For the second cause, a node takes nothing back until it has caught up, and so knows every order. That mended its seed, but has no lasting test: later changes moved the seed, and an independent check found no other in 603 forks.
 A fork that parts within the node's last, unfinished segment still looks like a mere absence. A full node then deletes ordered segments that both streams share, as it would from its log. It keeps the unfinished one.
 
 **Result.** The four seeds hold. Of 4,200 forks played alone under the third rule, five still failed, all with a cold tier, and the old build had failed the three of them that it ran.
