@@ -224,9 +224,7 @@ class ClientIT {
 
             Delivery first =
                     kestrel.subscribe(From.position(position)).iterator().next();
-            Delivery second = kestrel.subscribe(From.position(first.nextPosition()))
-                    .iterator()
-                    .next();
+            Delivery second = nextOf(kestrel.subscribe(From.position(first.nextPosition())), gateway.client());
 
             assertThat(List.of(first.bytes(), second.bytes())).containsExactly(bytes("one"), bytes("two"));
         }
@@ -253,7 +251,7 @@ class ClientIT {
     @ParameterizedTest
     @EnumSource(names = {"SHM", "UDP"})
     void groupsOtherMembersReadOnWhileAHandlerBlocksAndItsMessageStaysWhole(Via via) {
-        int client = 70 + via.ordinal();
+        int client = 80 + via.ordinal();
         CompletableFuture<Void> release = new CompletableFuture<>();
         List<List<String>> read = IntStream.range(0, 4)
                 .mapToObj(_ -> Collections.synchronizedList(new ArrayList<String>()))
