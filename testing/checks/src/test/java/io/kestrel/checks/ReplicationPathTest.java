@@ -209,7 +209,7 @@ class ReplicationPathTest {
     }
 
     private long secondReceiverAddress() {
-        return rig.cluster.replicatorAddress(follower, leader);
+        return rig.cluster.replicatorAddress(/* leader= */ follower, /* follower= */ leader);
     }
 
     private boolean isToSecondReceiver(Datagram datagram) {
