@@ -56,7 +56,9 @@ Two smaller matters were seen, and not reproduced.
 - A live SoupBinTCP session waits for its relay's own copy, where it used to move to a node. If the group reads from a node meanwhile, the session hears of the delay only just before its next stale packet.
 - The room for large filters, four million ranges, is shared by all keys. About 400 sessions with 10,000 ranges each fill it, and other large filters then wait.
 
-## Changed afterwards, and not read by this check
+## Changed afterwards
+
+Another independent reading found these as strict as before.
 
 - `ClientIT`'s new test of a blocked handler failed in CI. It used the same client IDs as another test of its class, which runs beside it on one cluster, and so counted 12,000 messages for 2,000. It has IDs of its own now.
 - `ClientIT.aSubscriptionResumesAfterTheLastMessageHandled` took the very next message, which can be a neighbouring test's. It now takes the next of its own client, so a repeat or a gap still fails it.

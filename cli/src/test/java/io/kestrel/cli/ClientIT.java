@@ -296,8 +296,11 @@ class ClientIT {
     }
 
     private static Delivery nextOf(Subscription subscription, int client) {
-        Delivery message = subscription.next(Run.PATIENCE).orElseThrow();
-        return message.client() == client ? message : nextOf(subscription, client);
+        Delivery message;
+        do {
+            message = subscription.next(Run.PATIENCE).orElseThrow();
+        } while (message.client() != client);
+        return message;
     }
 
     private static byte[] bytes(String text) {
