@@ -24,7 +24,7 @@ Real processes at 2M messages a second of 120 bytes, with `bench/yardsticks/late
 | 8 readers are frozen for 200 ms | not run | None was told. The publisher's p99 stayed at 1.1 to 1.5 ms. |
 | 8 readers are frozen for 3 s | not run | Level 2.7 s later. The publisher's p99 was 1.2 to 2.1 ms while they stood, and 12 ms in the second in which they woke. |
 
-In the last row all three nodes made a ring, the leader too, since a reader at first takes whichever node answers. A leader now ranks last, and a reader over UDP must stay for 250 ms.
+In the last row all three nodes made a ring, the leader too, since a reader at first takes whichever node answers. A leader now ranks last. We also had a reader over UDP stay for 250 ms before it got a ring, and took that out: replays on a busy disk then missed their share in `BusyDiskScenarioTest`, on all 16 seeds. So a follower may still make a ring for a reader that only passes through.
 In one more run of each, the leader then made none. The frozen readers were level after 2.1 s, and the eight replays after 2.6 s, which is 3.3 times the stream's rate.
 **But the publisher's p99 was still 27 ms in the second in which they woke, and 116 ms as the replays began,** against 1 to 12 ms in most other seconds. So the leader's ring was not the cause.
 The followers share their cores with the leader here, and both made a ring and compiled new code in that second. We did not trace it.

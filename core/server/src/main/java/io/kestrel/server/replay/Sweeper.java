@@ -47,9 +47,6 @@ public final class Sweeper implements Worker, AutoCloseable {
     /** A sweep that yields gets one byte for so many of the others'. */
     private static final int YIELDING_RATIO = 8;
 
-    /** At first a reader takes whichever node answers, and may soon move to another. */
-    private static final long SETTLING_NS = TimeUnit.MILLISECONDS.toNanos(250);
-
     private static final long PLAN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long FEED_TURN_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long SILENT_NS = TimeUnit.SECONDS.toNanos(1);
@@ -293,8 +290,7 @@ public final class Sweeper implements Worker, AutoCloseable {
 
     /** Readers that are sent their bytes get a ring only if they need one, as it reads again what they have read ahead. */
     private boolean gainsTooSlowly(Rider rider) {
-        return rider.reportedNs - rider.sinceNs > SETTLING_NS
-                && rider.position - rider.firstPosition < WANTED_SPEED * (commit - rider.firstCommit);
+        return rider.position - rider.firstPosition < WANTED_SPEED * (commit - rider.firstCommit);
     }
 
     /** How many of the stranded a sweep would serve that started with that one. */
