@@ -48,7 +48,7 @@ final class SecondReceiver {
     boolean onReplicate(long nowNs) {
         Task task = assigned;
         if (task == null || !wire.authenticate(task.key) || !wire.readTrailer() || !wire.read(data)) {
-            node.counters().increment(task == null ? Counter.STALE_DATAGRAMS : Counter.MALFORMED_DATAGRAMS);
+            node.counters().increment(Counter.MALFORMED_DATAGRAMS);
             return false;
         }
         if (data.sender() != task.leaderId
