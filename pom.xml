@@ -24,6 +24,7 @@
     <module>testing/kit</module>
     <module>bench</module>
     <module>testing/chaos</module>
+    <module>adapters/feeds</module>
     <module>adapters/soupbintcp</module>
     <module>examples</module>
     <module>cli</module>

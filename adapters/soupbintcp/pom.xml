@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-client</artifactId>
+      <artifactId>kestrel-feeds</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

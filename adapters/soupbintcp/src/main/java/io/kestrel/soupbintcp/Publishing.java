@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * One client ID as a session: packet n acknowledges that client's message n. So the number that a SoupBinTCP client
  * keeps for reconnecting is also that of the first message that it must send again.
  */
-final class Publishing implements Service {
+final class Publishing implements PayloadService {
     private final Gateway gateway;
     private final PublisherName name;
     private final long first;

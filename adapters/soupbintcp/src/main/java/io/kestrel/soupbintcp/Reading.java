@@ -20,7 +20,9 @@ import java.util.OptionalLong;
  * A message that the user's key may not read is an empty packet, since a SoupBinTCP client finds its place by counting packets.
  *
  * <p>It starts on a subscription of its own, under the user's key. Once that is near the end, a {@link LiveSession} takes over for good. */
-final class Reading implements Service, AutoCloseable {
+final class Reading implements PayloadService, AutoCloseable {
+    static final String ONLY_READS = "This session only reads; to publish, log in with a client ID as the session.";
+
     /** Empty packets are sent this soon, so that few of them ever stand before the user's next message. */
     private static final Duration LIMITED_PATIENCE = Duration.ofMillis(10);
 
@@ -110,7 +112,7 @@ final class Reading implements Service, AutoCloseable {
             subscription.close();
         }
         if (!isOnBroadcast) {
-            Service.super.sendNext(link, patience);
+            PayloadService.super.sendNext(link, patience);
             return;
         }
         LiveSession.Chunk chunk = takeChunk(Duration.ZERO);
@@ -173,7 +175,7 @@ final class Reading implements Service, AutoCloseable {
 
     @Override
     public void accept(byte[] payload) {
-        throw new KestrelException("This session only reads; to publish, log in with a client ID as the session.");
+        throw new KestrelException(ONLY_READS);
     }
 
     @Override

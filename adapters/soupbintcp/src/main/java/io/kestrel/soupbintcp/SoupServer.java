@@ -6,6 +6,9 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.TurnedAwayException;
 import io.kestrel.client.UnsettledOpeningException;
 import io.kestrel.client.Via;
+import io.kestrel.feeds.Feed;
+import io.kestrel.feeds.FeedSource;
+import io.kestrel.log.Filter;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Rejection;
@@ -48,6 +51,7 @@ public final class SoupServer implements AutoCloseable {
 
     private final Supplier<Cluster> latestCluster;
     private final Users users;
+    private final Optional<Feed> feedOfBlankSession;
     private final Broadcast broadcast;
     private final LongPredicate isRevoked;
     private final Map<Link, Long> keyIds = new ConcurrentHashMap<>();
@@ -59,15 +63,25 @@ public final class SoupServer implements AutoCloseable {
     private final AtomicLong ended = new AtomicLong();
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
 
-    /** Each session starts from the latest members. The cluster lists one relay, which is this process. Sessions read from that if they can, and otherwise from its nodes. */
+    /**
+     * Each session starts from the latest members. The cluster lists one relay, which is this process. Sessions read from that if they can, and otherwise from its nodes.
+     *
+     * @param feedOfBlankSession if empty, a blank session is the whole stream
+     */
     public SoupServer(
-            Supplier<Cluster> latestCluster, long address, Key relayKey, Users users, Revocations revocations) {
+            Supplier<Cluster> latestCluster,
+            long address,
+            Key relayKey,
+            Users users,
+            Revocations revocations,
+            Optional<Feed> feedOfBlankSession) {
         this(
                 latestCluster,
                 address,
                 relayKey,
                 users,
                 revocations,
+                feedOfBlankSession,
                 Thread.ofPlatform().name("soup-out").daemon().factory());
     }
 
@@ -77,7 +91,9 @@ public final class SoupServer implements AutoCloseable {
             Key relayKey,
             Users users,
             Revocations revocations,
+            Optional<Feed> feedOfBlankSession,
             ThreadFactory threads) {
+        this.feedOfBlankSession = feedOfBlankSession;
         this.broadcast = new Broadcast(latestCluster, relayKey, revocations);
         this.threads = threads;
         this.isRevoked = revocations.isRevoked();
@@ -202,12 +218,30 @@ public final class SoupServer implements AutoCloseable {
                 lobby.leave(link);
                 keyIds.put(link, key.get().grant().keyId());
                 link.admit();
-                converse(link, login, key.get());
+                Optional<Feed> feed = login.session().isEmpty() ? feedOfBlankSession : Feed.parse(login.session());
+                if (feed.isPresent()) {
+                    serveFeed(link, login, key.get(), feed.get());
+                } else {
+                    converse(link, login, key.get());
+                }
             } finally {
                 keyIds.remove(link);
                 places.release();
                 reclaim();
             }
+        }
+    }
+
+    private void serveFeed(Link link, Login login, Key key, Feed feed) throws IOException, InterruptedException {
+        if (!key.grant().maySubscribe() || !key.grant().readable().covers(Filter.client(feed.client()))) {
+            reject(link, NOT_AUTHORIZED, "This key may not read all of client " + feed.client() + "'s messages.");
+            return;
+        }
+        FeedSource source = new FeedSource(latestCluster.get(), key, OPTIONS.via(), feed, Link.MAX_PAYLOAD_BYTES);
+        try (FeedSession session = new FeedSession(link, source, login)) {
+            runSession(link, login, session);
+        } catch (KestrelException e) {
+            reject(link, e);
         }
     }
 
@@ -249,8 +283,7 @@ public final class SoupServer implements AutoCloseable {
                 link.send(Link.DEBUG, "unknown " + number + ": " + e.getMessage());
                 link.part();
             } catch (KestrelException e) {
-                boolean revoked = e instanceof TurnedAwayException away && away.rejection() == Rejection.REVOKED;
-                reject(link, revoked ? NOT_AUTHORIZED : SESSION_NOT_AVAILABLE, e.getMessage());
+                reject(link, e);
             }
         }
     }
@@ -276,6 +309,11 @@ public final class SoupServer implements AutoCloseable {
         if (ended.incrementAndGet() % MAX_SESSIONS == 0) {
             System.gc();
         }
+    }
+
+    private static void reject(Link link, KestrelException why) throws IOException {
+        boolean revoked = why instanceof TurnedAwayException away && away.rejection() == Rejection.REVOKED;
+        reject(link, revoked ? NOT_AUTHORIZED : SESSION_NOT_AVAILABLE, why.getMessage());
     }
 
     private static void reject(Link link, String code, String reason) throws IOException {

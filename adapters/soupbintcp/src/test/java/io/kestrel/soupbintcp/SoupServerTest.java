@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,6 +43,7 @@ class SoupServerTest {
                         Key.found(1, new SplittableRandom(1)),
                         new Users(folder),
                         new Revocations(_ -> false, () -> 0),
+                        Optional.empty(),
                         threads);
                 Socket first = new Socket(InetAddress.getLoopbackAddress(), port);
                 Socket second = new Socket(InetAddress.getLoopbackAddress(), port)) {

@@ -14,6 +14,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.feeds.Feed;
 import io.kestrel.log.os.Shortage;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.soupbintcp.Revocations;
@@ -25,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -96,6 +98,19 @@ public final class RelayCommand implements Runnable {
                     + ", beside the cluster file.")
     Path usersFolder;
 
+    /** Suits a stock handler, which leaves the session blank. Off, because a blank session otherwise means the whole stream. See journal/feeds.md. */
+    @Option(
+            names = "--soup-client",
+            paramLabel = "ID",
+            description = "A blank SoupBinTCP session is that client's feed, and not the whole stream.")
+    Integer soupClient;
+
+    /** Off, because only a service's messages end in a trailer, and the relay cannot tell which clients are services. See journal/feeds.md. */
+    @Option(
+            names = "--strip-trailer",
+            description = "That client is a service; send its outputs without their last 8 bytes.")
+    boolean stripsTrailer;
+
     @Mixin
     Output output;
 
@@ -103,6 +118,12 @@ public final class RelayCommand implements Runnable {
     public void run() {
         if (threads < 1 || threads > MAX_THREADS) {
             throw new UsageException("--threads must be from 1 to " + MAX_THREADS + ".");
+        }
+        if (soupClient != null && (soupAddress == null || soupClient < 0)) {
+            throw new UsageException("--soup-client takes a client ID, and needs --soup.");
+        }
+        if (stripsTrailer && soupClient == null) {
+            throw new UsageException("--strip-trailer needs --soup-client.");
         }
         Cluster cluster = options.cluster();
         HeapNeed.RELAY.require(cluster.settings(), Runtime.getRuntime().maxMemory());
@@ -143,7 +164,8 @@ public final class RelayCommand implements Runnable {
                 soupAddress.resolve(),
                 key(),
                 new Users(usersFolder == null ? options.file().resolveSibling(USERS) : usersFolder),
-                new Revocations(relay::isRevoked, relay::endPosition));
+                new Revocations(relay::isRevoked, relay::endPosition),
+                Optional.ofNullable(soupClient).map(client -> new Feed(client, stripsTrailer)));
     }
 
     private Key key() {

@@ -8,7 +8,7 @@ public final class TurnedAwayException extends KestrelException {
 
     private final Rejection rejection;
 
-    TurnedAwayException(String message, Rejection rejection) {
+    public TurnedAwayException(String message, Rejection rejection) {
         super(message);
         this.rejection = rejection;
     }

@@ -1,0 +1,149 @@
+package io.kestrel.feeds;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.client.subscribe.ExpiredException;
+import io.kestrel.client.subscribe.NotYetSequencedException;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import java.util.List;
+import java.util.Optional;
+import org.agrona.collections.MutableLong;
+
+/**
+ * Opens readers of one feed. Each call waits for the cluster, and throws a {@link KestrelException} if one of its questions
+ * has no answer in 5 s, or if the key may not read all of that client's messages.
+ */
+public final class FeedSource {
+    /** Old numbers may be in the cold tier, so the search for the last one passes over them in large steps. */
+    private static final int GALLOP_FACTOR = 64;
+
+    private final Host host;
+    private final Cluster cluster;
+    private final Key key;
+    private final Subscriber.Options options;
+    private final Feed feed;
+    private final int maxMessageBytes;
+
+    /** @param maxMessageBytes a longer message, without its trailer if that is stripped, ends the session */
+    public FeedSource(Cluster cluster, Key key, Via via, Feed feed, int maxMessageBytes) {
+        this.host = Hosts.of(cluster);
+        this.cluster = cluster;
+        this.key = key;
+        this.options = new Subscriber.Options(via, List.of()).with(Filter.client(feed.client()));
+        this.feed = feed;
+        this.maxMessageBytes = maxMessageBytes;
+    }
+
+    /** Starts at a message that is kept, or at the next to come. */
+    public FeedReader openAt(long number) {
+        try {
+            return reader(find(number).orElseGet(() -> awaitAtEnd(number)), number);
+        } catch (ExpiredException e) {
+            throw expired(feed, number, e);
+        }
+    }
+
+    /** Starts after every message that was acknowledged before this call. */
+    public FeedReader openAtNext() {
+        return openAt(lastNumber() + 1);
+    }
+
+    /** Starts at the newest message, or after it if it has expired. */
+    public FeedReader openAtNewest() {
+        long last = lastNumber();
+        try {
+            return last == 0 ? openAt(1) : reader(locate(From.seq(feed.client(), last)), last);
+        } catch (ExpiredException _) {
+            return openAt(last + 1);
+        }
+    }
+
+    static KestrelException expired(Feed feed, long number, ExpiredException cause) {
+        return new KestrelException(
+                "Message " + number + " of client " + feed.client() + " has expired, or the place before it has;"
+                        + " `kestrel sub --from start --client " + feed.client() + "` shows the oldest that is kept.",
+                cause);
+    }
+
+    /** The message may have come before the live subscriber's start, so it is looked for once more. */
+    private LocatedSubscriber awaitAtEnd(long number) {
+        LocatedSubscriber live = locate(From.LIVE);
+        try {
+            Optional<LocatedSubscriber> found = find(number);
+            if (found.isEmpty() && number > 1 && !isUsed(number - 1)) {
+                throw new KestrelException("Message " + number + " of client " + feed.client()
+                        + " is past the end of its feed; start at or before the next to come.");
+            }
+            found.ifPresent(_ -> live.close());
+            return found.orElse(live);
+        } catch (RuntimeException e) {
+            live.close();
+            throw e;
+        }
+    }
+
+    /**
+     * A key that only reads cannot ask for a client's last number, so this is an exponential search and a bisection over whether numbers
+     * are used. A live message gives the answer at once, so only a quiet feed is searched to the end. See journal/feeds.md.
+     */
+    private long lastNumber() {
+        try (LocatedSubscriber live = locate(From.LIVE)) {
+            MutableLong firstLive = new MutableLong();
+            Subscriber.Handler noter = message -> firstLive.set(firstLive.get() == 0 ? message.seq() : firstLive.get());
+            long used = 0;
+            long unused = Long.MAX_VALUE;
+            KestrelException failure = null;
+            while (used + 1 < unused) {
+                while (firstLive.get() == 0 && live.subscriber.poll(noter) > 0 && live.subscriber.lagBytes() > 0) {}
+                if (firstLive.get() != 0) {
+                    return firstLive.get() - 1;
+                }
+                if (failure != null) {
+                    throw failure;
+                }
+                long guess = unused == Long.MAX_VALUE ? used * GALLOP_FACTOR + 1 : used + (unused - used) / 2;
+                try {
+                    boolean isUsed = isUsed(guess);
+                    used = isUsed ? guess : used;
+                    unused = isUsed ? unused : guess;
+                } catch (KestrelException e) {
+                    failure = e;
+                }
+            }
+            return used;
+        }
+    }
+
+    private boolean isUsed(long number) {
+        try {
+            Optional<LocatedSubscriber> found = find(number);
+            found.ifPresent(LocatedSubscriber::close);
+            return found.isPresent();
+        } catch (ExpiredException _) {
+            return true;
+        }
+    }
+
+    private Optional<LocatedSubscriber> find(long number) {
+        try {
+            return Optional.of(locate(From.seq(feed.client(), number)));
+        } catch (NotYetSequencedException _) {
+            return Optional.empty();
+        }
+    }
+
+    private LocatedSubscriber locate(From from) {
+        return new LocatedSubscriber(
+                host, (lender, network) -> new Subscriber(lender, network, cluster, key, from, options));
+    }
+
+    private FeedReader reader(LocatedSubscriber located, long first) {
+        return new FeedReader(located, feed, first, maxMessageBytes);
+    }
+}
