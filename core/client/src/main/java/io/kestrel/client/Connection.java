@@ -78,6 +78,7 @@ public final class Connection implements AutoCloseable {
     private boolean begun;
     private boolean polling;
     private boolean closed;
+    private volatile boolean isAbandoned;
 
     public Connection(Host host, Network network, Cluster cluster, Key key, Options options) {
         this.guard = network.closeGuard(this::release);
@@ -106,6 +107,17 @@ public final class Connection implements AutoCloseable {
      */
     public Publisher twin(int client, Publisher.Listener listener) {
         return open(client, true, listener);
+    }
+
+    /**
+     * As {@link Kestrel#resume}: starts to take that publisher's place, and fences nobody else. If the holder is twins, it joins them. Either
+     * way it ends unless the client ID is still as that holder says.
+     */
+    public Publisher resume(Holder holder, Publisher.Listener listener) {
+        boolean twin = holder.kind() == HolderQuery.Kind.TWINS;
+        FenceRequest opening =
+                twin ? FenceRequest.takingOver(holder, 0) : FenceRequest.resuming(holder, 0, clock.nanoTime());
+        return open(holder.client(), new SequenceWindow(twin, holder.lastSequenced()), opening, listener);
     }
 
     /** Asks the leader of that epoch to hand over to a node, or to any if it is negative. Needs an admin key. It has no timeout, and no later leader acts on it. */
@@ -250,11 +262,19 @@ public final class Connection implements AutoCloseable {
         guard.close();
     }
 
+    /** As {@link #close}, but the stream does not report the gateways as closed, since another connection may resume them. */
+    public void abandon() {
+        isAbandoned = true;
+        close();
+    }
+
     private void release() {
         if (!closed) {
             closed = true;
             try {
-                presence.sayClosing(lines);
+                if (!isAbandoned) {
+                    presence.sayClosing(lines);
+                }
                 requests.close();
             } finally {
                 for (NodeSession line : lines) {
@@ -310,6 +330,21 @@ public final class Connection implements AutoCloseable {
     /** Asks the leader for that client's last number in the stream, and changes nothing. The key must allow publishing as that client. It has no timeout. */
     public CompletableFuture<Long> askLastSequenced(int client) {
         return askHolder(client, HolderQuery.LAST_SEQ);
+    }
+
+    /** As {@link #askLastSequenced}, for who has that client ID. The outbox must have room for two questions. */
+    public CompletableFuture<Holder> askHolder(int client) {
+        long askedNs = clock.nanoTime();
+        return askHolder(client, HolderQuery.FENCE)
+                .thenApply(value -> new Holder(
+                        client,
+                        HolderQuery.kind(value),
+                        history(),
+                        HolderQuery.generation(value),
+                        HolderQuery.resumeCode(value),
+                        0,
+                        askedNs))
+                .thenCombine(askLastSequenced(client), Holder::withLastSequenced);
     }
 
     /** Returns the value of the leader's answer to that {@link io.kestrel.transport.HolderQuery}. */

@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.transport.HolderQuery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,15 +72,7 @@ final class GatewayState implements Publisher.Listener {
 
     /** For any thread, once it has opened. Nothing changes the opening's fields after {@link #hasOpened} is set. */
     Holder holder(long nowNs) {
-        HolderQuery.Kind lone = fenceRequest.resumes() ? HolderQuery.Kind.RESUMED_GATEWAY : HolderQuery.Kind.GATEWAY;
-        return new Holder(
-                client,
-                window.twin ? HolderQuery.Kind.TWINS : lone,
-                publisher.openedInHistory,
-                fenceRequest.generation,
-                window.twin ? 0 : fenceRequest.ownCode,
-                lastSequenced(),
-                nowNs);
+        return publisher.holder(nowNs);
     }
 
     /**

@@ -20,4 +20,8 @@ public record Holder(
         int generation,
         int resumeCode,
         long lastSequenced,
-        long askedNs) {}
+        long askedNs) {
+    public Holder withLastSequenced(long seq) {
+        return new Holder(client, kind, history, generation, resumeCode, seq, askedNs);
+    }
+}

@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.client.publish.Credit;
 import io.kestrel.log.Topic;
 import io.kestrel.transport.CloseGuard;
+import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import java.util.Optional;
@@ -120,6 +121,19 @@ public final class Publisher {
     /** Once open: the highest number known to be in the stream, an earlier process's included; 0 for a new client. */
     public long lastSequenced() {
         return window.lastSequenced();
+    }
+
+    /** Once open: what {@link Connection#resume} needs to take this publisher's place. The time is the host's clock. */
+    public Holder holder(long nowNs) {
+        HolderQuery.Kind lone = opening.resumes() ? HolderQuery.Kind.RESUMED_GATEWAY : HolderQuery.Kind.GATEWAY;
+        return new Holder(
+                client,
+                window.twin ? HolderQuery.Kind.TWINS : lone,
+                openedInHistory,
+                opening.generation,
+                window.twin ? 0 : opening.ownCode,
+                lastSequenced(),
+                nowNs);
     }
 
     /** The number that the next new message takes. */

@@ -273,6 +273,21 @@ public final class Subscriber implements AutoCloseable {
         return cursor.lastEntry.bookmark(streamId());
     }
 
+    /** For a handler that passes messages on and must not allocate: the {@link Bookmark#batchPosition} of {@link #bookmark}. */
+    public long bookmarkBatchPosition() {
+        return cursor.lastEntry.batchPosition();
+    }
+
+    /** As {@link #bookmarkBatchPosition}, for {@link Bookmark#checksum}. */
+    public long bookmarkChecksum() {
+        return cursor.lastEntry.checksum();
+    }
+
+    /** Only for the handler: as {@link #lagNs}, but of the message or event that it is being given. */
+    public long entryAgeNs() {
+        return backlog.ageNs(cursor.lastEntry.batchOffset());
+    }
+
     Cursor cursor() {
         return cursor;
     }
@@ -325,7 +340,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /** Whether it has been level, and has not fallen behind since. */
-    boolean isLive() {
+    public boolean isLive() {
         return cursor.isLive();
     }
 
@@ -402,7 +417,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /** A source that is cut off can supply old messages, but its end is not the stream's. */
-    boolean hasCurrentSource() {
+    public boolean hasCurrentSource() {
         return !lacksSource() && sources.isCurrent(clock.nanoTime());
     }
 

@@ -24,43 +24,49 @@ public final class KeyFile {
     private KeyFile() {}
 
     public static Key read(Path file) {
-        return Toml.read(file, "name a key with --key, or have one made with `kestrel key add`", table -> {
-            Toml.allowOnly(
-                    table,
-                    "cluster",
-                    "id",
-                    "role",
-                    "first_client",
-                    "last_client",
-                    "topics",
-                    "first_topic",
-                    "last_topic",
-                    "reads_own_clients",
-                    "first_write_topic",
-                    "last_write_topic",
-                    "write",
-                    "read",
-                    "root",
-                    "next_root",
-                    "previous_root");
-            Grant grant = new Grant(
-                    Toml.identifier(table, "id"),
-                    role(table),
-                    client(table, "first_client"),
-                    client(table, "last_client"),
-                    readLimit(table),
-                    writeLimit(table));
-            // Older files have a secret named read, and a relay's the root of all those. Neither opens anything now.
-            Secret write = secret(table, "write");
-            Roots roots = grant.role() == Grant.Role.NODE ? roots(table) : null;
-            Key key = new Key(Toml.identifier(table, "cluster"), grant, write, roots);
-            // A node with such a key would vote and follow, and then find no peer to let it catch up.
-            if (roots != null && !key.issue(grant).write().toHex().equals(write.toHex())) {
-                throw new KestrelException(
-                        "its lines do not belong together; copy the key again from where it was made.");
-            }
-            return key;
-        });
+        return Toml.read(file, "name a key with --key, or have one made with `kestrel key add`", KeyFile::interpret);
+    }
+
+    /** From the text of such a file. */
+    public static Key parse(String text) {
+        return interpret(Toml.parse(text).orElseThrow(() -> damaged("id")));
+    }
+
+    private static Key interpret(JsonNode table) {
+        Toml.allowOnly(
+                table,
+                "cluster",
+                "id",
+                "role",
+                "first_client",
+                "last_client",
+                "topics",
+                "first_topic",
+                "last_topic",
+                "reads_own_clients",
+                "first_write_topic",
+                "last_write_topic",
+                "write",
+                "read",
+                "root",
+                "next_root",
+                "previous_root");
+        Grant grant = new Grant(
+                Toml.identifier(table, "id"),
+                role(table),
+                client(table, "first_client"),
+                client(table, "last_client"),
+                readLimit(table),
+                writeLimit(table));
+        // Older files have a secret named read, and a relay's the root of all those. Neither opens anything now.
+        Secret write = secret(table, "write");
+        Roots roots = grant.role() == Grant.Role.NODE ? roots(table) : null;
+        Key key = new Key(Toml.identifier(table, "cluster"), grant, write, roots);
+        // A node with such a key would vote and follow, and then find no peer to let it catch up.
+        if (roots != null && !key.issue(grant).write().toHex().equals(write.toHex())) {
+            throw new KestrelException("its lines do not belong together; copy the key again from where it was made.");
+        }
+        return key;
     }
 
     public static void write(Path file, Key key) {

@@ -144,7 +144,7 @@ final class Toml {
         });
     }
 
-    private static Optional<ObjectNode> parse(String text) {
+    static Optional<ObjectNode> parse(String text) {
         try (JsonParser parser = FORMAT.createParser(normalized(text))) {
             return Optional.of((ObjectNode) tree(parser.nextToken(), parser));
         } catch (IOException _) {

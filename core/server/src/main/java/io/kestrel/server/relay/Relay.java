@@ -229,6 +229,11 @@ public final class Relay implements AutoCloseable {
         return replicatedState.isRevokedForGood(keyId) || senders.stream().anyMatch(feed -> feed.isRetired(keyId));
     }
 
+    /** As {@link #isRevoked}, without the retired keys, and with no allocation. */
+    public boolean isRevokedForGood(long keyId) {
+        return replicatedState.isRevokedForGood(keyId);
+    }
+
     /** For any thread: {@link #commit} as clients name it, or 0 while the relay starts again. */
     public long endPosition() {
         History history = terms.history();
