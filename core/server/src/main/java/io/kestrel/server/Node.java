@@ -223,7 +223,7 @@ public final class Node implements AutoCloseable {
      * has helped to commit. The nodes that stay may be too few to agree on a full segment's seal, and could then not upload it.
      */
     public boolean flushToColdTier() {
-        return archiveServices.flush(consensusWorker.stopAcknowledging());
+        return archiveServices.cold.flush(consensusWorker.stopAcknowledging());
     }
 
     /** After the workers have stopped. The witness stays behind. */
@@ -275,7 +275,7 @@ public final class Node implements AutoCloseable {
                 segments,
                 node.geometry(),
                 storage.scheduler,
-                archiveServices.coldReaders,
+                archiveServices.cold.readers,
                 archiveServices.start::expiredEnd);
         for (int i = 0; i < DiskScheduler.MAX_READS; i++) {
             workers.add(archive.addThread(resources.network()));
@@ -358,8 +358,8 @@ public final class Node implements AutoCloseable {
                 archive,
                 new RetryLookups(lookups, counters),
                 retention,
-                archiveServices,
-                archiveServices.coldTierCheck,
+                archiveServices.cold,
+                archiveServices.cold.check,
                 nodeStatus,
                 storage.members,
                 archiveServices.proposer);
@@ -373,7 +373,7 @@ public final class Node implements AutoCloseable {
                 resources.network(),
                 storage,
                 archiveServices.digester,
-                archiveServices.storedRanges,
+                archiveServices.cold.ranges,
                 nodeStatus::leader));
         workers.add(sweeper);
     }
@@ -384,13 +384,13 @@ public final class Node implements AutoCloseable {
         Settings settings = node.settings();
         Retention.Policy policy = new Retention.Policy(
                 settings.diskBudgetBytes(),
-                settings.expireBySize() && archiveServices.coldReaders == null,
+                settings.expireBySize() && archiveServices.cold.readers == null,
                 settings.spareSegments());
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
                 storage.segments,
                 policy,
-                archiveServices,
+                archiveServices.cold,
                 reader,
                 host.memory(),
                 archiveServices.expiryRule.forOwnDisk(),
@@ -418,7 +418,7 @@ public final class Node implements AutoCloseable {
                 storage.guard.record();
             }
 
-            delay.review(() -> archiveServices.secondSegmentStart(retention));
+            delay.review(() -> archiveServices.cold.secondSegmentStart(retention));
             grace.review();
             archiveServices.start.onReview(retention.sizeLimitBytes(), retention.agedEnd());
         };

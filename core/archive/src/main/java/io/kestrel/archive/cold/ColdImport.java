@@ -82,8 +82,8 @@ public final class ColdImport {
     }
 
     /** See {@link StoredEnd#requireNoStrandedPieces}. */
-    public void requireNoStrandedPieces(long expiredEnd) {
-        stored.requireNoStrandedPieces(expiredEnd);
+    public void requireNoStrandedPieces() {
+        stored.requireNoStrandedPieces();
     }
 
     /** The epoch of the batch that ends at that offset, which is {@link #end} or the end of a segment, and not 0. */

@@ -102,6 +102,11 @@ public final class ColdReader implements ColdSource {
         }
     }
 
+    /** As {@link StoreReader#recordedExpiry()}, from the first store that has such a record. */
+    public long recordedExpiry() {
+        return StoreReader.recordedExpiry(store, buffer);
+    }
+
     /** The size of the store's oldest segment, whatever this reader's geometry; 0 if there is none, or its imprint is damaged. */
     public long storedSegmentBytes() {
         long first = first();

@@ -12,6 +12,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Reads indexes and single strides from one store of the cold tier, and throws what that store does. It belongs to one thread. */
 public final class StoreReader {
+    /** The object that has the record of expiry: a position, and its complement. */
+    private static final String START = "start";
+
+    private static final int START_BYTES = 2 * Long.BYTES;
+
     private final Store store;
     private final Geometry geometry;
     private final Shared shared;
@@ -47,6 +52,22 @@ public final class StoreReader {
 
     public Store store() {
         return store;
+    }
+
+    /** How far the store says that the stream has expired; 0 if that record is missing or damaged. */
+    public long recordedExpiry() {
+        return recordedExpiry(store, shared.buffer);
+    }
+
+    static long recordedExpiry(Store store, UnsafeBuffer buffer) {
+        boolean isThere = store.get(START, 0, buffer, START_BYTES) == START_BYTES;
+        return isThere && buffer.getLong(0) == ~buffer.getLong(Long.BYTES) ? buffer.getLong(0) : 0;
+    }
+
+    public void recordExpiry(long end) {
+        shared.buffer.putLong(0, end);
+        shared.buffer.putLong(Long.BYTES, ~end);
+        store.put(START, shared.buffer, START_BYTES);
     }
 
     /** Null if it is missing or damaged, or has been changed since it was signed. */

@@ -56,11 +56,9 @@ public final class StoredEnd {
      * Throws if the store has only the start of a segment, in pieces, and whole segments after it. A site that is lost while uploads
      * finish out of order leaves that. A seal may cover those pieces, and no log can hold both them and what follows the gap, so the
      * operator must choose.
-     *
-     * @param expiredEnd the store's own record of expiry
      */
-    public void requireNoStrandedPieces(long expiredEnd) {
-        tail.endsBySegment().tailMap(Math.max(committed, expiredEnd)).forEach((segment, piecesEnd) -> {
+    public void requireNoStrandedPieces() {
+        tail.endsBySegment().tailMap(Math.max(committed, cold.recordedExpiry())).forEach((segment, piecesEnd) -> {
             if (segment < segmentsEnd && cold.stored(segment) == null) {
                 throw failure(("the cold tier lacks %1$s or its object, and has that segment only up to offset %2$d, in"
                                 + " the folder %3$s. To go on from its later segments would give up those messages, which a seal may cover."

@@ -1,6 +1,7 @@
 package io.kestrel.archive.cold;
 
 import io.kestrel.archive.Expiry;
+import io.kestrel.archive.Segments;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
@@ -19,9 +20,9 @@ public final class Tiers implements StrideSource {
     /** Whether the last read was from the local disk. */
     private boolean wasLocal;
 
-    public Tiers(StrideSource local, Expiry expiry, ColdTier tier, ColdReader cold, Counters counters) {
+    public Tiers(Segments local, ColdTier tier, ColdReader cold, Counters counters) {
         this.local = local;
-        this.expiry = expiry;
+        this.expiry = local.expiry();
         this.tier = tier;
         this.cold = cold;
         this.counters = counters;

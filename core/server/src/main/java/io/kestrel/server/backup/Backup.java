@@ -19,7 +19,7 @@ import io.kestrel.log.Geometry;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.Head;
 import io.kestrel.server.audit.StoredStream;
-import io.kestrel.server.tiering.ColdAccess;
+import io.kestrel.server.ownership.ColdAccess;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import java.io.UncheckedIOException;

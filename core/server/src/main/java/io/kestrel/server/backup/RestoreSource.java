@@ -20,9 +20,8 @@ import io.kestrel.log.StreamId;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.Head;
 import io.kestrel.server.audit.StoredStream;
+import io.kestrel.server.ownership.ColdAccess;
 import io.kestrel.server.ownership.HistoryToRestore;
-import io.kestrel.server.tiering.ColdAccess;
-import io.kestrel.server.tiering.StoredExpiry;
 import io.kestrel.server.tiering.StoredRevocations;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
@@ -132,9 +131,8 @@ public record RestoreSource(
 
         UnsafeBuffer buffer = memory.allocate(geometry.strideBytes());
         long start = Math.min(segments.first(), geometry.segmentStart(end));
-        long recordedEnd = StoredExpiry.readFrom(view, buffer);
-        stored.requireNoStrandedPieces(recordedEnd);
-        long expiredEnd = Math.min(start, recordedEnd);
+        stored.requireNoStrandedPieces();
+        long expiredEnd = Math.min(start, segments.recordedExpiry());
         long[] revoked = StoredRevocations.readAll(view, buffer);
         return new RestoreSource(
                 new StoredStream("the cold store", geometry, segments, tail, history, start, end),

@@ -3,7 +3,6 @@ package io.kestrel.server.integrity;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
-import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.log.Counter;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.replica.NodeStorage;
@@ -13,11 +12,7 @@ import io.kestrel.server.retention.LogPrefix;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.Identity;
 import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.server.tiering.ColdScrub;
-import io.kestrel.server.tiering.ScrubSchedule;
-import io.kestrel.server.tiering.StoredSeals;
-import io.kestrel.server.tiering.TailSchedule;
-import io.kestrel.server.tiering.UploadLease;
+import io.kestrel.server.tiering.ColdServices;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.SharedKey;
@@ -45,7 +40,7 @@ public final class DigestWorker implements Worker {
     private static final long LOOK_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** What it works with. {@code tier} is null without a cold tier. */
+    /** What it works with. */
     public record Parts(
             NodeStorage storage,
             DiskWriter writer,
@@ -53,14 +48,9 @@ public final class DigestWorker implements Worker {
             DigestQuorum digestQuorum,
             PeerArchives peers,
             ExpiryExchange expiry,
-            UploadLease lease,
             BooleanSupplier leads,
-            ColdTier tier,
-            ColdScrub scrub,
-            ScrubSchedule scrubSchedule,
-            TailSchedule tail,
-            DiskRereads rereads,
-            StoredSeals storedSeals) {
+            ColdServices cold,
+            DiskRereads rereads) {
         /** For any thread: this node has all before this, and a majority has sealed it alike. */
         public long agreedEnd() {
             long here = Math.min(writer.durable(), storage.knownCommit());
@@ -129,18 +119,14 @@ public final class DigestWorker implements Worker {
             sealDueNs = nowNs + RETRY_NS;
             complain(e);
         }
-        if (parts.expiry.poll() && parts.tier != null) {
+        if (parts.expiry.poll()) {
             // A restore from the store must learn of the order, though no disk is left.
-            parts.tail.request(parts.storage.knownCommit());
+            parts.cold.request(parts.storage.knownCommit());
         }
         socket.receive(receiver);
         socket.flush();
         statusClient.poll();
-        if (parts.tier != null) {
-            long storedEnd = parts.storage.guard.mayExpire() ? parts.tier.storedEnd() : -1;
-            parts.lease.review(parts.leads.getAsBoolean(), parts.agreedEnd(), storedEnd, parts.scrub.objectReadNs());
-            parts.tail.review(parts.storage.terms.commit(), parts.tier.storedEnd());
-        }
+        parts.cold.review(parts.leads.getAsBoolean());
         // Readers are not told of this node's new start until the peers have said that they keep no more.
         if (nowNs >= queryDueNs
                 || digester.frontier() != askedFrontier
@@ -216,7 +202,7 @@ public final class DigestWorker implements Worker {
             // A standby's word counts only for what it keeps, and as a reason to look into the store.
             parts.peers.onAccount(heard);
             if (heard.referredEnd() > 0 && node.isVoter()) {
-                parts.scrubSchedule.want(node.geometry().segmentStart(heard.referredEnd() - 1));
+                parts.cold.onReferred(node.geometry().segmentStart(heard.referredEnd() - 1));
             }
             return;
         }
@@ -279,7 +265,7 @@ public final class DigestWorker implements Worker {
                 && query.orderedHistory() == history
                 && query.storeBefore() > 0
                 && query.storeBefore() <= parts.storage.terms.commit()) {
-            parts.tail.request(query.storeBefore());
+            parts.cold.request(query.storeBefore());
         }
 
         if (grant.mayAdminister() && query.orderedEnd() > 0) {
@@ -304,18 +290,15 @@ public final class DigestWorker implements Worker {
     }
 
     private void answer(long to, SharedKey sharedKey) {
-        ColdTier tier = parts.tier;
+
         SegmentDigest imprint = query.segment() > digester.frontier() ? null : digester.get(query.segment());
-        boolean isCold =
-                tier != null && query.segment() >= tier.start() && query.segment() < parts.storage.segments.oldest();
-        if (imprint == null && isCold && sharedKey != peerKey) {
-            imprint = parts.storedSeals.take(query.segment());
+        if (imprint == null && sharedKey != peerKey) {
+            imprint = parts.cold.takeSeal(query.segment());
         }
         imprint = imprint == null ? digester.last() : imprint;
         // A seal that lies ahead of the log may be left from a fork that was set aside.
         imprint = imprint != null && isRecovering() && imprint.end() > parts.writer.durable() ? null : imprint;
 
-        ArchiveStatus.Confirmation confirmation = parts.tail.confirmation();
         LogPrefix prefix = prefixes.upTo(sharedKey == peerKey ? query.prefixEnd() : 0);
         wire.begin(account)
                 .prefixEnd(prefix.end())
@@ -325,26 +308,13 @@ public final class DigestWorker implements Worker {
                 .oldest(sharedKey == peerKey ? firstHeld() : parts.storage.segments.oldest())
                 .commit(parts.storage.terms.commit())
                 .agreedEnd(parts.agreedEnd())
-                .storedEnd(tier == null ? -1 : tier.storedEnd())
-                .tailEnd(parts.tail.storedEnd())
-                .confirmedEnd(confirmation.end())
-                .confirmedAgeNs(confirmation.ageNs())
-                .referredEnd(parts.scrubSchedule.referredEnd())
-                .uploadLease(parts.lease.number())
-                .storeProbe(tier == null ? 0 : parts.storage.guard.probe())
                 .history(history)
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.damage().lastDamaged())
                 .node(node.id())
-                .leads(Wire.flag(parts.leads.getAsBoolean()))
-                .fitToUpload(Wire.flag(parts.lease.isFit() && parts.storage.guard.mayWrite()))
-                .isClearedToWrite(Wire.flag(tier != null && parts.storage.guard.mayWrite()));
+                .leads(Wire.flag(parts.leads.getAsBoolean()));
         parts.expiry.describe(account, history);
-        ArchiveStatus.Span read = tier == null ? ArchiveStatus.Span.NONE : parts.scrub.latelyRead();
-        account.storeGeneration(tier == null ? 0 : parts.storage.guard.generation())
-                .latelyReadFrom(read.from())
-                .latelyReadEnd(read.end())
-                .objectReadNs(tier == null ? 0 : parts.scrub.objectReadNs());
+        parts.cold.describe(account);
         if (imprint != null) {
             imprint.write(account.buffer(), account.offset() + AccountEncoder.imprintEncodingOffset());
         }

@@ -16,11 +16,10 @@ import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Chain;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.server.ownership.ColdAccess;
 import io.kestrel.server.ownership.HistoryToRestore;
 import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.server.tiering.ColdAccess;
-import io.kestrel.server.tiering.StoredExpiry;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,8 +100,7 @@ final class ColdRestore {
                         new LogEnd(cold.epochBefore(cold.end()), cold.end()),
                         Set.of());
             }
-            cold.requireNoStrandedPieces(StoredExpiry.readFrom(
-                    store, node.host().memory().allocate(node.geometry().strideBytes())));
+            cold.requireNoStrandedPieces();
             copy(cold);
         }
         Set<Long> holes = findHoles(cold);

@@ -10,9 +10,9 @@ import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;
 import io.kestrel.log.StreamId;
+import io.kestrel.server.ownership.ColdAccess;
 import io.kestrel.server.ownership.HandOverWatch;
 import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.server.tiering.ColdAccess;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -77,7 +77,7 @@ public final class ColdTierCheck {
         this.storage = storage;
         ColdAccess access = new ColdAccess(node, storage.segments, storage.replicatedState::streamId);
         this.cold = storage.store == null ? null : access.newReader(storage.store);
-        this.tail = storage.store == null ? null : access.newTail(storage.store);
+        this.tail = storage.store == null ? null : access.newTail(storage.store, StoredTail.FOLDER);
         this.catalog = storage.segments.catalog(node.host().memory());
         this.wantedFrom = new AtomicLong(storage.chain.position());
     }

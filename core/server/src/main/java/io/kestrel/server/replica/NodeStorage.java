@@ -29,7 +29,6 @@ import io.kestrel.server.ownership.StoreGuard;
 import io.kestrel.server.retention.ExpiryOrders;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.SharedStream;
-import io.kestrel.server.tiering.StoredOrder;
 import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;

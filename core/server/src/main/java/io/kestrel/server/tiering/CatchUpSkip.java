@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * skipped has one copy fewer, just as one that is recycled, so it takes the same proof: the leader has just found it in the store.
  * The consensus thread asks, and the janitor looks.
  */
-public final class CatchUpSkip {
+final class CatchUpSkip {
     /** From {@link #ask}: the janitor is still looking. */
     static final long UNDECIDED = -1;
 
@@ -21,12 +21,12 @@ public final class CatchUpSkip {
     private long wantedEnd;
     private long foundEnd;
 
-    public CatchUpSkip(int segmentBytes) {
+    CatchUpSkip(int segmentBytes) {
         this.segmentBytes = segmentBytes;
     }
 
     /** Returns where a copy may start, from {@code oldest} up to {@code wanted}, or {@link #UNDECIDED}. */
-    public synchronized long ask(long oldest, long wanted, long nowNs) {
+    synchronized long ask(long oldest, long wanted, long nowNs) {
         if (nowNs >= lapsesNs) {
             foundEnd = oldest;
             decidedNs = nowNs + PATIENCE_NS;

@@ -1,12 +1,8 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.SegmentAges;
-import io.kestrel.archive.Segments;
-import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
-import io.kestrel.archive.cold.Store;
-import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -17,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Deletes from the cold tier what is too old, or what an operator has ordered to expire. It has a thread of its own, so that recycling never waits for a deletion. */
-public final class ColdExpiry {
+final class ColdExpiry extends ColdJob {
     static final long MAX_REVIEW_GAP_NS = TimeUnit.SECONDS.toNanos(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(ColdExpiry.class);
@@ -25,18 +21,10 @@ public final class ColdExpiry {
     private static final int NAMES_PER_SWEEP = 512;
     private static final int NAMES_PER_BATCH = 128;
 
-    private final NodeContext node;
-    private final TieringContext parts;
-
-    private final Store store;
-    private final Segments segments;
-    private final ColdReader cold;
     private final SegmentAges ages;
     private final List<StoredExpiry> stored;
 
     private final ColdStart start;
-    private final StartWithinReach startWithinReach;
-    private final ColdJob job;
 
     private long reviewDueNs = Long.MIN_VALUE;
     private long warningDueNs = Long.MIN_VALUE;
@@ -46,38 +34,23 @@ public final class ColdExpiry {
     private int reviewedResets;
     private long reviewedOnPeers;
 
-    public ColdExpiry(NodeContext node, Network network, TieringContext parts) {
-        StreamReader reader = parts.readers().apply(network);
-        this.node = node;
-        this.parts = parts;
-
-        this.store = parts.store();
-        this.segments = parts.segments();
-        this.cold = parts.newColdReader(node);
-        this.ages = parts.newAges(node, cold, reader);
-        SegmentAges gapAges = parts.newAges(node, cold, reader);
-        this.stored = StoredExpiry.ofEachStore(node, parts, gapAges);
-
-        this.start = new ColdStart(node, parts, cold, gapAges);
-        this.startWithinReach = new StartWithinReach(node, parts);
-        this.job = new ColdJob(node, parts.tier(), this::review);
-    }
-
-    /** Takes a step in finding where the store starts and in deleting what is too old. Returns whether there was one. */
-    public boolean advance() {
-        return job.run();
+    ColdExpiry(ColdServices parts, Network network) {
+        super(parts, network);
+        this.ages = newAges(cold);
+        this.start = new ColdStart(parts, network);
+        this.stored = StoredExpiry.ofEachStore(this, newAges(cold));
     }
 
     /** Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then. */
-    private boolean review() {
+    @Override
+    boolean step() {
         long expired = segments.expiry().recordedEnd();
-        long ordered = parts.expiryRule().orderedEnd();
-        long history = parts.expiryRule().history();
+        long ordered = parts.expiryRule.orderedEnd();
+        long history = parts.expiryRule.history();
         int resets = segments.resets();
-        long onPeers = parts.peers().keptFrom(parts.tier().start());
-        if (!parts.tier().takeDoubt()
-                && Math.min(onPeers, parts.tier().start())
-                        == Math.min(reviewedOnPeers, parts.tier().start())
+        long onPeers = peers.keptFrom(tier.start());
+        if (!tier.takeDoubt()
+                && Math.min(onPeers, tier.start()) == Math.min(reviewedOnPeers, tier.start())
                 && expired == reviewedExpiry
                 && ordered == reviewedOrder
                 && history == reviewedHistory
@@ -102,9 +75,9 @@ public final class ColdExpiry {
             start.passInherited(first, copy.end());
         }
         start.review(first, oldest);
-        parts.start().onStoreListed(onPeers);
-        parts.tier().setStillOwedFrom(stillOwedFrom(names, first));
-        long limit = Math.min(oldest, parts.peers().oldest());
+        parts.start.onStoreListed(onPeers);
+        tier.setStillOwedFrom(stillOwedFrom(names, first));
+        long limit = Math.min(oldest, peers.oldest());
         boolean deleted = first < limit && expire(names, limit, oldest);
         if (first != Long.MAX_VALUE && node.isVoter()) {
             // The store may have been full at the deletion, or been set up after something had expired.
@@ -112,11 +85,9 @@ public final class ColdExpiry {
         }
         if (!deleted) {
             long keptFrom = Math.min(first, oldest);
-            long servedFrom = Math.max(keptFrom, parts.tier().start());
-            parts.start().setColdAgedEnd(ages.mayExpireBefore(servedFrom) ? servedFrom : 0);
-            parts.tier()
-                    .setSecondSegmentStart(
-                            ages.startOf(keptFrom + node.geometry().segmentBytes()));
+            long servedFrom = Math.max(keptFrom, tier.start());
+            parts.start.setColdAgedEnd(ages.mayExpireBefore(servedFrom) ? servedFrom : 0);
+            tier.setSecondSegmentStart(ages.startOf(keptFrom + segmentBytes));
         }
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
@@ -132,7 +103,7 @@ public final class ColdExpiry {
         List<Long> indexed = indexedBefore(recorded, names);
         int old = countTooOld(indexed);
         long young = old < indexed.size() ? indexed.get(old) : cold.nextListed(indexed.getLast() + 1);
-        return young < 0 ? Long.MAX_VALUE : Math.max(young, parts.tier().start());
+        return young < 0 ? Long.MAX_VALUE : Math.max(young, tier.start());
     }
 
     private static List<Long> indexedBefore(long limit, List<String> names) {
@@ -145,13 +116,13 @@ public final class ColdExpiry {
 
     /** The node that uploads also deletes: oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */
     private boolean expire(List<String> names, long limit, long oldest) {
-        if (!parts.lease().mayUpload()) {
+        if (!parts.lease.mayUpload()) {
             return false;
         }
         List<Long> indexed = indexedBefore(limit, names);
         List<Long> old = indexed.subList(0, countTooOld(indexed));
         if (!old.isEmpty()) {
-            segments.expiry().extendTo(old.getLast() + node.geometry().segmentBytes());
+            segments.expiry().extendTo(old.getLast() + segmentBytes);
         }
         List<Long> recorded =
                 old.stream().filter(segment -> segment < reviewedExpiry).toList();
@@ -163,7 +134,7 @@ public final class ColdExpiry {
                 to++;
             }
             stored.forEach(copy -> copy.extendTo(reviewedExpiry));
-            if (!parts.lease().mayUpload() || !delete(names.subList(from, to))) {
+            if (!parts.lease.mayUpload() || !delete(names.subList(from, to))) {
                 return false;
             }
             if (to < count) {
@@ -181,7 +152,7 @@ public final class ColdExpiry {
         int old = 0;
         int young = indexed.size();
         for (int probe = 0; old < young; probe = probe == 0 ? young - 1 : (old + young) / 2) {
-            if (ages.mayExpireBefore(indexed.get(probe) + node.geometry().segmentBytes())) {
+            if (ages.mayExpireBefore(indexed.get(probe) + segmentBytes)) {
                 old = probe + 1;
             } else {
                 young = probe;
@@ -200,7 +171,7 @@ public final class ColdExpiry {
     private boolean delete(List<String> batch) {
         try {
             if (stored.stream().allMatch(copy -> copy.end() >= reviewedExpiry)) {
-                store.deleteInOrder(batch);
+                cold.store().deleteInOrder(batch);
                 return true;
             }
         } catch (UncheckedIOException e) {
@@ -220,7 +191,7 @@ public final class ColdExpiry {
     private boolean deleteSegment(List<String> names) {
         stored.forEach(copy -> copy.extendTo(reviewedExpiry));
         try {
-            store.deleteInOrder(names);
+            cold.store().deleteInOrder(names);
             stored.forEach(copy -> copy.extendTo(reviewedExpiry));
             return true;
         } catch (UncheckedIOException e) {
@@ -238,11 +209,11 @@ public final class ColdExpiry {
     private List<String> oldestNames() {
         try {
             List<String> names = cold.oldestNames(NAMES_PER_SWEEP);
-            parts.lease().onListing(true);
+            parts.lease.onListing(true);
             return names;
         } catch (UncheckedIOException e) {
-            parts.lease().onListing(false);
-            startWithinReach.review();
+            parts.lease.onListing(false);
+            start.reviewWithinReach();
             throw e;
         }
     }

@@ -17,8 +17,7 @@ import java.util.concurrent.TimeUnit;
  * fresh from its upload, which has read it back. And if this node's reading is too slow, a peer may say that it has just been read.
  * Neither counts against this node's own failure to read it, even in an earlier process.
  */
-public final class ColdScrub {
-    private static final int TICKS_BEFORE_RETRY = 10;
+final class ColdScrub {
 
     /** A segment stays fresh for once or twice this time after its arrival in the store. */
     private static final long FRESH_NS = TimeUnit.SECONDS.toNanos(3);
@@ -63,7 +62,7 @@ public final class ColdScrub {
     private long slowUntilNs = Long.MIN_VALUE;
     private long retryDueNs = Long.MIN_VALUE;
 
-    public ColdScrub(NodeContext node, PeerArchives peers, StoreDamage damage) {
+    ColdScrub(NodeContext node, PeerArchives peers, StoreDamage damage) {
         this.damage = damage;
         this.node = node;
         this.peers = peers;
@@ -71,7 +70,7 @@ public final class ColdScrub {
     }
 
     /** The first segment, from that one on, that has not just been found sound. */
-    public synchronized long soundEnd(long from) {
+    synchronized long soundEnd(long from) {
         long end = from;
         while (sound.contains(end)) {
             end += segmentBytes;
@@ -80,13 +79,13 @@ public final class ColdScrub {
     }
 
     /** For the peers. The start of this node's log would not do, as a fresh copy skips segments unread. */
-    public synchronized ArchiveStatus.Span latelyRead() {
+    synchronized ArchiveStatus.Span latelyRead() {
         read.follow(readEnd, LATELY_NS, node.nowNs());
         return new ArchiveStatus.Span(read.position(), readEnd);
     }
 
     /** How long this node takes to read a whole object; 0 if it has read none. */
-    public long objectReadNs() {
+    long objectReadNs() {
         return timer.durationNs(node.nowNs());
     }
 
@@ -153,7 +152,7 @@ public final class ColdScrub {
             onSuspect(segment);
             // A store that fails is not slow, and may come back with damage.
             timedFromNs = node.nowNs();
-            retryDueNs = node.nowNs() + TICKS_BEFORE_RETRY * node.settings().backgroundTickNs();
+            retryDueNs = node.nowNs() + ColdJob.retryNs(node);
         }
     }
 

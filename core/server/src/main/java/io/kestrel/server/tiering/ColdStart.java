@@ -1,33 +1,24 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.SegmentAges;
-import io.kestrel.archive.Segments;
-import io.kestrel.archive.cold.ColdReader;
-import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Works out where the cold tier starts, so that a reader is told of what has expired. It belongs to the thread of {@link ColdExpiry}. */
-final class ColdStart {
+/** Works out where the cold tier starts, so that a reader is told of what has expired. {@link ColdExpiry} has one, and with a list of stores another stands in while that waits for a store that hangs. */
+final class ColdStart extends ColdJob {
 
-    private final NodeContext node;
-    private final TieringContext parts;
-
-    private final Segments segments;
-    private final ColdReader cold;
     private final SegmentAges ages;
     private final UnsafeBuffer stride;
 
     /** All before this is too old to keep, though the store may still have some of it. */
     private long agedEnd;
 
-    ColdStart(NodeContext node, TieringContext parts, ColdReader cold, SegmentAges ages) {
-        this.node = node;
-        this.parts = parts;
+    private long standInDueNs = Long.MIN_VALUE;
 
-        this.segments = parts.segments();
-        this.cold = cold;
-        this.ages = ages;
-        this.stride = node.host().memory().allocate(node.geometry().strideBytes());
+    ColdStart(ColdServices parts, Network network) {
+        super(parts, network);
+        this.ages = newAges(cold);
+        this.stride = newStride();
     }
 
     /**
@@ -36,12 +27,33 @@ final class ColdStart {
      */
     void review(long first, long oldest) {
 
-        passGap(parts.tier().takeMissed(), first, oldest);
+        passGap(tier.takeMissed(), first, oldest);
         if (segments.expiry().end() < Math.min(first, oldest)) {
             // The record may have been lost with every disk, and the age of what is left then stands in for it.
             passGap(segments.expiry().end(), first, oldest);
         }
-        parts.tier().setStart(start(first, oldest));
+        tier.setStart(start(first, oldest));
+    }
+
+    @Override
+    boolean step() {
+        if (node.nowNs() >= standInDueNs && guard.stalledStores() > 0) {
+            standInDueNs = node.nowNs() + ColdExpiry.MAX_REVIEW_GAP_NS;
+            reviewWithinReach();
+        }
+        return false;
+    }
+
+    /** Nothing expires while a store of a list is down, but readers of the others must still learn what has expired before. */
+    void reviewWithinReach() {
+        long oldest = segments.oldest();
+        long onPeers = peers.keptFrom(tier.start());
+        long first = cold.copies().size() > 1 ? cold.firstWithinReach(guard::isStalled) : Long.MAX_VALUE;
+        if (first != Long.MAX_VALUE) {
+            long expiredEnd = Math.min(Math.min(first, oldest), parts.keptFrom());
+            tier.setStart(Math.max(tier.start(), expiredEnd));
+            parts.start.onStoreListed(Math.min(first, onPeers));
+        }
     }
 
     /** It may have undone an order. */
@@ -54,9 +66,9 @@ final class ColdStart {
      * finds a gap behind them, which is no loss if the store's record of expiry covers it.
      */
     void passInherited(long first, long expiredEnd) {
-        if (first < parts.guard().history().start()
+        if (first < guard.history().start()
                 && expiredEnd > Math.max(first, agedEnd)
-                && cold.index(expiredEnd - node.geometry().segmentBytes()) == null
+                && cold.index(expiredEnd - segmentBytes) == null
                 && cold.index(expiredEnd) != null) {
             agedEnd = expiredEnd;
             segments.expiry().extendTo(expiredEnd);
@@ -81,7 +93,7 @@ final class ColdStart {
             // Deletion goes in order, so this is damage, and all before it can still be served.
             return;
         }
-        long next = Math.max(segment + node.geometry().segmentBytes(), Math.min(first, oldest));
+        long next = Math.max(segment + segmentBytes, Math.min(first, oldest));
         while (next < oldest && !cold.read(next, stride)) {
             long listed = cold.nextListed(next + 1);
             next = listed < 0 ? oldest : Math.min(listed, oldest);

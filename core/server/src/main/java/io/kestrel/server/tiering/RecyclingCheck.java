@@ -1,63 +1,33 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.DigestCatalog;
-import io.kestrel.archive.Retention;
 import io.kestrel.archive.SegmentDigest;
-import io.kestrel.archive.Segments;
-import io.kestrel.archive.StreamReader;
-import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Index;
-import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreReader;
-import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.util.concurrent.TimeUnit;
 
 /** Finds each segment in the cold tier before this node's copy may be recycled. It belongs to one thread. */
-public final class RecyclingCheck {
+final class RecyclingCheck extends ColdJob {
     /** An uploader counts as held up once it has been reading one object for this long. */
     private static final long HELD_UP_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final NodeContext node;
-    private final TieringContext parts;
-    private final Retention retention;
-    private final ColdTier tier;
-    private final Segments segments;
-    private final ColdReader cold;
-    private final DigestCatalog catalog;
-    private final StreamReader reader;
-    private final Packer packer;
     private final SegmentCopier copier;
-    private final int segmentBytes;
-    private final ColdJob vouching;
-    private final ColdJob lookingAhead;
 
     private long locatedEnd;
     private int locatedResets;
     private StoreIdentity checkedIdentity;
 
-    public RecyclingCheck(NodeContext node, Network network, TieringContext parts) {
-        this.node = node;
-        this.parts = parts;
-        this.retention = parts.retention();
-        this.tier = parts.tier();
-        this.segments = parts.segments();
-        this.cold = parts.newColdReader(node);
-        this.catalog = segments.catalog(node.host().memory());
-        this.reader = parts.readers().apply(network);
-        this.packer = parts.access().newPacker(network::giveWay);
-        this.copier = new SegmentCopier(node, network, parts, () -> {});
-        this.segmentBytes = node.geometry().segmentBytes();
-        this.vouching = new ColdJob(node, tier, () -> locateEnd() && (findStoredByPeers() || vouch()));
-        this.lookingAhead = new ColdJob(node, tier, this::lookAhead);
+    RecyclingCheck(ColdServices parts, Network network) {
+        super(parts, network);
+        this.copier = new SegmentCopier(this, () -> {});
     }
 
-    /** Takes a step, and returns whether there was one. */
-    public boolean advance() {
-        boolean vouched = reader.commit() > 0 && vouching.run();
-        return lookingAhead.run() || vouched;
+    @Override
+    boolean step() {
+        boolean vouched = disk.commit() > 0 && locateEnd() && (findStoredByPeers() || vouch());
+        return lookAhead() || vouched;
     }
 
     /** Bisects once after a start, and steps back for the holes that parallel uploads may have left. */
@@ -68,14 +38,14 @@ public final class RecyclingCheck {
             return true;
         }
         long low = oldest;
-        long high = node.geometry().segmentStart(reader.commit());
+        long high = node.geometry().segmentStart(disk.commit());
         while (low < high) {
             long middle = node.geometry().segmentStart(low + (high - low) / 2);
             boolean stored = cold.copies().stream().allMatch(store -> store.index(middle) != null);
             low = stored ? middle + segmentBytes : low;
             high = stored ? high : middle;
         }
-        tier.setStoredEnd(Math.max(oldest, low - windowBytes()));
+        tier.setStoredEnd(Math.max(oldest, low - node.geometry().bytesOf(ColdTier.WINDOW_SEGMENTS)));
         locatedEnd = low;
         locatedResets = resets;
         return true;
@@ -85,12 +55,11 @@ public final class RecyclingCheck {
     private boolean findStoredByPeers() {
         long next = tier.storedEnd();
         boolean isNeeded = tier.checkedEnd(segments.resets()) >= next
-                && parts.scrub().timer().hasUnderWay(node.settings().cold().streams(), node.nowNs() - HELD_UP_NS);
+                && parts.scrub.timer().hasUnderWay(node.settings().cold().streams(), node.nowNs() - HELD_UP_NS);
         if (!isNeeded) {
             return false;
         }
-        long storedByPeers =
-                Math.min(parts.digester().sealedEnd(), parts.peers().storedEnd());
+        long storedByPeers = Math.min(parts.digester.sealedEnd(), peers.storedEnd());
         if (tier.take(0, storedByPeers, segment -> segment == next) < 0) {
             return false;
         }
@@ -101,7 +70,7 @@ public final class RecyclingCheck {
             tier.giveBack(next, isStored);
         }
         if (!isStored) {
-            vouching.backOff();
+            backOff();
         }
         return isStored;
     }
@@ -113,22 +82,21 @@ public final class RecyclingCheck {
     private boolean vouch() {
         int resets = segments.resets();
         long oldest = segments.oldest();
-        StoreIdentity identity = parts.guard().identity();
+        StoreIdentity identity = guard.identity();
         if (checkedIdentity != null && !checkedIdentity.equals(identity)) {
             // What was found in one store says nothing of the next.
             tier.onChecked(oldest, oldest, resets);
-            parts.scrub().forget();
+            parts.scrub.forget();
         }
         checkedIdentity = identity;
         long checked = Math.max(tier.checkedEnd(resets), oldest);
         boolean isRoomWanting = parts.isRoomWanting();
-        long storedEnd =
-                Math.max(locatedEnd, Math.max(tier.storedEnd(), parts.peers().storedEnd()));
-        parts.scrub().onStored(storedEnd, isRoomWanting);
-        long heldEnd = parts.scrub().soundEnd(Math.max(tier.heldEnd(resets), oldest));
-        long rechecked = Math.clamp(Math.min(heldEnd, retention.dueEnd()), oldest, checked);
-        parts.scrub().onWaiting(rechecked, Math.min(retention.dueEnd(), checked), isRoomWanting);
-        long dueEnd = parts.scrub().isExempt(rechecked, isRoomWanting) ? retention.dueEnd() : rechecked;
+        long storedEnd = Math.max(locatedEnd, parts.storedEnd());
+        parts.scrub.onStored(storedEnd, isRoomWanting);
+        long heldEnd = parts.scrub.soundEnd(Math.max(tier.heldEnd(resets), oldest));
+        long rechecked = Math.clamp(Math.min(heldEnd, parts.retention.dueEnd()), oldest, checked);
+        parts.scrub.onWaiting(rechecked, Math.min(parts.retention.dueEnd(), checked), isRoomWanting);
+        long dueEnd = parts.scrub.isExempt(rechecked, isRoomWanting) ? parts.retention.dueEnd() : rechecked;
         long segment = rechecked < Math.min(checked, dueEnd) ? rechecked : checked;
         if (segment >= tier.storedEnd()) {
             tier.onChecked(checked, rechecked, resets);
@@ -138,24 +106,24 @@ public final class RecyclingCheck {
         long end = sound ? segment + segmentBytes : segment;
         // First looks free nothing, so a run of them is confirmed at its end.
         if (sound && (segment < dueEnd || end >= tier.storedEnd())) {
-            parts.guard().confirm();
-            parts.guard().setConfirmedEnd(Math.max(checked, end));
+            guard.confirm();
+            guard.setConfirmedEnd(Math.max(checked, end));
         }
-        boolean mayGo = sound && segment < dueEnd && parts.scrub().pass(segment);
+        boolean mayGo = sound && segment < dueEnd && parts.scrub.pass(segment);
         tier.onChecked(sound ? Math.max(checked, end) : end, mayGo ? end : rechecked, resets);
         return sound;
     }
 
     private boolean lookAhead() {
-        long segment = parts.skip().next();
+        long segment = parts.skip.next();
         if (segment < 0) {
             return false;
         }
         boolean sound = segment < segments.oldest() || (segment < tier.storedEnd() && isInEveryStore(segment));
         if (sound) {
-            parts.guard().confirm();
+            guard.confirm();
         }
-        parts.skip().onLooked(segment, sound);
+        parts.skip.onLooked(segment, sound);
         return sound;
     }
 
@@ -167,15 +135,15 @@ public final class RecyclingCheck {
         Index index = store.stored(segment);
         if (index == null) {
             // Uploaded to a bucket that has come back empty, this segment would pass for proof that it is the real one.
-            parts.guard().confirm();
+            guard.confirm();
             tier.setStoredEnd(segment);
             return false;
         }
         SegmentDigest ours = catalog.get(segment);
         if (ours == null
-                ? !packer.isAsSealed(index.imprint(), reader)
+                ? !packer.isAsSealed(index.imprint(), disk)
                 : !index.imprint().equals(ours)) {
-            parts.digester().doubt(segment);
+            parts.digester.doubt(segment);
             // Room waits for this, so it cannot be left to the scrub, which gives way while room is wanting.
             if (ours != null && cold.copies().size() > 1 && copier.scrub(segment)) {
                 return true;
@@ -183,7 +151,7 @@ public final class RecyclingCheck {
             if (ours != null) {
                 tier.onFailure(otherHash(segment));
             }
-            vouching.backOff();
+            backOff();
             return false;
         }
         return true;
@@ -191,9 +159,5 @@ public final class RecyclingCheck {
 
     static String otherHash(long segment) {
         return Index.name(segment) + " has another hash than this node's segment; run `kestrel verify`";
-    }
-
-    private long windowBytes() {
-        return (long) ColdTier.WINDOW_SEGMENTS * segmentBytes;
     }
 }

@@ -5,7 +5,6 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.log.History;
-import io.kestrel.server.runtime.NodeContext;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -21,21 +20,14 @@ final class Salvage {
     private static final String FOLDER = "salvage/";
     private static final long SWEEP_GAP_NS = TimeUnit.MINUTES.toNanos(10);
 
-    private final NodeContext node;
-    private final TieringContext parts;
+    private final ColdJob job;
     private final StoredTail pieces;
     private long sweepDueNs;
 
-    Salvage(NodeContext node, TieringContext parts, Store store) {
-        this.node = node;
-        this.parts = parts;
-        this.pieces = new StoredTail(
-                store,
-                FOLDER,
-                node.geometry(),
-                node.host().memory(),
-                parts.access().newSigner());
-        this.sweepDueNs = node.nowNs() + SWEEP_GAP_NS;
+    Salvage(ColdJob job, Store store) {
+        this.job = job;
+        this.pieces = job.parts.access.newTail(store, FOLDER);
+        this.sweepDueNs = job.node.nowNs() + SWEEP_GAP_NS;
     }
 
     /**
@@ -46,8 +38,7 @@ final class Salvage {
      */
     Strides complete(long segment, long committedEnd, Strides file, UnsafeBuffer buffer) {
         int strideBytes = buffer.capacity();
-        List<Long> all = LongStream.iterate(
-                        segment, at -> at < segment + node.geometry().segmentBytes(), at -> at + strideBytes)
+        List<Long> all = LongStream.iterate(segment, at -> at < segment + job.segmentBytes, at -> at + strideBytes)
                 .boxed()
                 .toList();
         List<Long> readable =
@@ -57,7 +48,7 @@ final class Salvage {
         }
         List<Long> sound =
                 readable.stream().filter(at -> at + strideBytes <= committedEnd).toList();
-        pieces.list(parts.guard().history());
+        pieces.list(job.guard.history());
         if (all.stream().allMatch(at -> readable.contains(at) || readPiece(at, buffer))) {
             return (at, into) -> !sound.contains(at) && readPiece(at, into) ? strideBytes : file.read(at, into);
         }
@@ -72,27 +63,23 @@ final class Salvage {
     /** The store has been found to have a segment that was set aside. */
     void onStored() {
         if (!pieces.pieces().isEmpty()) {
-            sweepDueNs = node.nowNs();
+            sweepDueNs = job.node.nowNs();
         }
     }
 
     /** Now and then, and after {@link #onStored}, deletes the pieces of segments that need none. */
     void sweepIfDue(LongPredicate needsNoPieces) {
-        StoreIdentity identity = parts.guard().identity();
-        if (node.nowNs() >= sweepDueNs
-                && identity != null
-                && node.isVoter()
-                && parts.guard().mayWrite()) {
-            sweepDueNs = node.nowNs() + SWEEP_GAP_NS;
-            History history = parts.guard().history();
+        StoreIdentity identity = job.guard.identity();
+        if (job.node.nowNs() >= sweepDueNs && identity != null && job.node.isVoter() && job.guard.mayWrite()) {
+            sweepDueNs = job.node.nowNs() + SWEEP_GAP_NS;
+            History history = job.guard.history();
             pieces.list(history).deleteReplaced(Long.MAX_VALUE, 0, identity.owner() == history.id(), needsNoPieces);
         }
     }
 
     /** Fills the buffer with that stride, if the store has a piece of it that this node's key has signed. No seal will be held against it. */
     boolean readSigned(long stride, UnsafeBuffer into) {
-        return pieces.list(parts.guard().history()).piecesOf(stride).stream()
-                .anyMatch(piece -> pieces.read(piece, into));
+        return pieces.list(job.guard.history()).piecesOf(stride).stream().anyMatch(piece -> pieces.read(piece, into));
     }
 
     private boolean readPiece(long stride, UnsafeBuffer into) {

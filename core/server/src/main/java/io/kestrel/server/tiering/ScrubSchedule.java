@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
  * one each time: together the nodes cover the store in about one round, and each alone in N. A round runs from the newest segment
  * to the oldest, so that one which is slower than the stream is not overtaken by expiry.
  */
-public final class ScrubSchedule {
+final class ScrubSchedule {
     static final int MAX_WANTED = 4096;
 
     /** A smaller object counts as this much, which bounds the rate of requests. */
@@ -50,12 +50,14 @@ public final class ScrubSchedule {
                         .putLong(saved.damaged.end()));
     }
 
+    final StoreDamage damage;
+
     private final NodeContext node;
     private final int segmentBytes;
     private final int nodes;
     private final long bytesPerSecond;
     private final HintFile<Saved> file;
-    private final StoreDamage damage;
+
     private final NavigableSet<Long> wanted = new TreeSet<>();
     private final Set<Long> taken = new HashSet<>();
 
@@ -75,7 +77,7 @@ public final class ScrubSchedule {
     private long uploadsItselfUntilNs = Long.MIN_VALUE;
     private int chargeBytes = LEAST_CHARGE_BYTES;
 
-    public ScrubSchedule(NodeContext node, SmallFiles files) {
+    ScrubSchedule(NodeContext node, SmallFiles files) {
         this.node = node;
         this.segmentBytes = node.geometry().segmentBytes();
         this.nodes = node.members().voterCount();
@@ -90,12 +92,8 @@ public final class ScrubSchedule {
         this.saveDueNs = roundStartNs + SAVE_GAP_NS;
     }
 
-    public StoreDamage damage() {
-        return damage;
-    }
-
     /** Some store seems to lack a sound copy of that segment. */
-    public synchronized void want(long segment) {
+    synchronized void want(long segment) {
         if (wanted.size() < MAX_WANTED && !taken.contains(segment) && !damage.contains(segment)) {
             wanted.add(segment);
         }
@@ -114,7 +112,7 @@ public final class ScrubSchedule {
     }
 
     /** As in this node's accounts: for long enough that every voter asks meanwhile. */
-    public synchronized long referredEnd() {
+    synchronized long referredEnd() {
         return node.nowNs() < referredUntilNs ? referredEnd : 0;
     }
 

@@ -1,16 +1,12 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.DigestCatalog;
 import io.kestrel.archive.SegmentDigest;
-import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Failover;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.StoreReader;
 import io.kestrel.log.Counter;
-import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,13 +16,11 @@ import java.util.List;
  * throws what the stores do, and belongs to one thread.
  */
 final class SegmentCopier {
-    private final NodeContext node;
-    private final TieringContext parts;
+    private final ColdJob job;
+    private final ColdServices parts;
     private final ColdReader cold;
     private final Failover<StoreReader> stores;
-    private final StreamReader disk;
     private final Packer packer;
-    private final DigestCatalog catalog;
     private final Runnable onStored;
 
     private int lastObjectBytes;
@@ -43,15 +37,13 @@ final class SegmentCopier {
     private record Found(StoreReader store, Index index, Condition condition) {}
 
     /** @param onStored is run each time that the stores have been given all that they lacked of a segment */
-    SegmentCopier(NodeContext node, Network network, TieringContext parts, Runnable onStored) {
-        this.node = node;
-        this.parts = parts;
-        this.onStored = onStored;
-        this.cold = parts.newColdReader(node);
+    SegmentCopier(ColdJob job, Runnable onStored) {
+        this.job = job;
+        this.parts = job.parts;
+        this.cold = job.cold;
+        this.packer = job.packer;
         this.stores = new Failover<>(cold.copies());
-        this.disk = parts.readers().apply(network);
-        this.packer = parts.access().newPacker(network::giveWay);
-        this.catalog = parts.segments().catalog(node.host().memory());
+        this.onStored = onStored;
     }
 
     /**
@@ -65,9 +57,9 @@ final class SegmentCopier {
             Index existing = store.index(segment);
             if (!store.hasObject(existing)) {
                 if (wasStored) {
-                    parts.guard().confirm();
+                    job.guard.confirm();
                 }
-                SegmentDigest seal = ownSeal(segment);
+                SegmentDigest seal = job.ownSeal(segment);
                 boolean isPacked = !leaveToVoters(segment, false)
                         && ((!uploads.isEmpty() && packer.holds(seal)) || packFromDisk(seal));
                 if (isPacked) {
@@ -78,7 +70,7 @@ final class SegmentCopier {
         });
         boolean isStored = !uploads.contains(false);
         if (isStored && !uploads.isEmpty()) {
-            node.counters().increment(Counter.SEGMENTS_OFFLOADED);
+            job.node.counters().increment(Counter.SEGMENTS_OFFLOADED);
             onStored.run();
         }
         return isStored;
@@ -91,8 +83,8 @@ final class SegmentCopier {
         for (StoreReader store : cold.copies()) {
             copies.add(examineTwice(store, segment, seal));
             if (copies.getLast().condition != Condition.SOUND) {
-                parts.scrub().onSuspect(segment);
-                parts.damage().onFound(segment, store.store().location());
+                parts.scrub.onSuspect(segment);
+                parts.schedule.damage.onFound(segment, store.store().location());
             }
         }
         Found sound = copies.stream()
@@ -101,12 +93,12 @@ final class SegmentCopier {
                 .orElse(null);
         copies.removeIf(copy -> copy.condition == Condition.SOUND);
         // A store that has come back empty must not pass for the cluster's, whether it is written to or relied on.
-        parts.guard().confirm();
+        job.guard.confirm();
         if (!copies.isEmpty() && !mend(segment, seal, copies, sound)) {
             return false;
         }
-        parts.scrub().onSound(segment);
-        parts.damage().onSound(segment);
+        parts.scrub.onSound(segment);
+        parts.schedule.damage.onSound(segment);
         return true;
     }
 
@@ -126,7 +118,7 @@ final class SegmentCopier {
 
     private boolean mend(long segment, SegmentDigest seal, List<Found> unsound, Found sound) {
         if (seal == null || unsound.stream().anyMatch(copy -> copy.condition == Condition.FOREIGN)) {
-            parts.digester().doubt(segment);
+            parts.digester.doubt(segment);
         }
         if (leaveToVoters(segment, sound != null)) {
             return false;
@@ -134,10 +126,10 @@ final class SegmentCopier {
         List<Found> mended = new ArrayList<>();
         new Failover<>(unsound).each(copy -> {
             if (!mayReplace(copy, sound)) {
-                parts.tier().onFailure(RecyclingCheck.otherHash(segment));
+                job.tier.onFailure(RecyclingCheck.otherHash(segment));
             } else if (seal != null && (sound != null ? packer.fetch(sound.store, sound.index) : packFromDisk(seal))) {
                 store(copy.store, copy.index, () -> {});
-                parts.damage().onMended(segment, copy.store.store().location());
+                parts.schedule.damage.onMended(segment, copy.store.store().location());
                 mended.add(copy);
             }
         });
@@ -145,15 +137,13 @@ final class SegmentCopier {
             return false;
         }
         onStored.run();
-        parts.guard().confirm();
+        job.guard.confirm();
         return true;
     }
 
     /** Returns whether it has. A standby's link may be long, so it uploads only a segment that no voter can, or does. */
     private boolean leaveToVoters(long segment, boolean isInAnotherStore) {
-        return !node.isVoter()
-                && (isInAnotherStore || parts.peers().anyHas(segment))
-                && parts.schedule().refer(segment);
+        return !job.node.isVoter() && (isInAnotherStore || job.peers.anyHas(segment)) && parts.schedule.refer(segment);
     }
 
     /**
@@ -173,7 +163,7 @@ final class SegmentCopier {
                 return new Found(store, index, condition(store, index, seal));
 
             } catch (UncheckedIOException _) {
-                parts.scrub().onSuspect(segment);
+                parts.scrub.onSuspect(segment);
                 store.store().list(1);
             }
         }
@@ -189,7 +179,7 @@ final class SegmentCopier {
         }
         boolean isSound = packer.fetch(store, index);
         lastObjectBytes = index.objectBytes();
-        node.counters().add(Counter.COLD_SCRUBBED_BYTES, lastObjectBytes);
+        job.node.counters().add(Counter.COLD_SCRUBBED_BYTES, lastObjectBytes);
         return isSound ? Condition.SOUND : Condition.DAMAGED;
     }
 
@@ -199,34 +189,24 @@ final class SegmentCopier {
     }
 
     private void store(StoreReader store, Index existing, Runnable onWritten) {
-        node.counters().add(Counter.COLD_BYTES_WRITTEN, packer.store(store.store(), existing, onWritten));
-    }
-
-    private SegmentDigest ownSeal(long segment) {
-        SegmentDigest seal = catalog.get(segment);
-        if (seal == null) {
-            parts.digester().doubt(segment);
-        }
-        return seal;
+        job.node.counters().add(Counter.COLD_BYTES_WRITTEN, packer.store(store.store(), existing, onWritten));
     }
 
     /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
     private boolean packFromDisk(SegmentDigest seal) {
-        return seal != null
-                && seal.segment() >= parts.segments().oldest()
-                && seal.segment() < parts.agreedEnd().getAsLong()
-                && !isBeforeAGap(seal.segment())
-                && pack(seal, disk);
-    }
-
-    private boolean pack(SegmentDigest seal, StreamReader from) {
-        packer.pack(seal, from);
-        return true;
+        boolean mayPack = seal != null
+                && seal.segment() >= job.segments.oldest()
+                && seal.segment() < parts.agreedEnd()
+                && !isBeforeAGap(seal.segment());
+        if (mayPack) {
+            packer.pack(seal, job.disk);
+        }
+        return mayPack;
     }
 
     /** The store has expired all that this node has, and more, while the node was down. Its log is about to be set aside. */
     private boolean isBeforeAGap(long segment) {
-        long first = segment < parts.segments().expiry().end() ? cold.first() : Long.MAX_VALUE;
-        return first != Long.MAX_VALUE && first > parts.agreedEnd().getAsLong();
+        long first = segment < job.segments.expiry().end() ? cold.first() : Long.MAX_VALUE;
+        return first != Long.MAX_VALUE && first > parts.agreedEnd();
     }
 }

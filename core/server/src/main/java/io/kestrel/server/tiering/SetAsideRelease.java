@@ -2,21 +2,15 @@ package io.kestrel.server.tiering;
 
 import io.kestrel.archive.AsideAges;
 import io.kestrel.archive.AsideCheck;
-import io.kestrel.archive.DigestCatalog;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.SegmentDigest;
-import io.kestrel.archive.Segments;
 import io.kestrel.archive.SetAside;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.Strides;
-import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
-import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.StoreReader;
 import io.kestrel.log.Counter;
-import io.kestrel.log.Memory;
-import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
@@ -28,21 +22,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Lets go of the files that were set aside, once the cold tier has their segments or they have expired. It has a thread of its own, so that recycling
  * never waits for its downloads.
  */
-public final class SetAsideRelease {
-    private final NodeContext node;
-    private final TieringContext parts;
-    private final Segments segments;
-    private final ColdReader cold;
-    private final DigestCatalog catalog;
-    private final StreamReader reader;
-    private final Packer packer;
+final class SetAsideRelease extends ColdJob {
     private final SegmentAges ages;
     private final AsideAges asideAges;
     private final List<StoredExpiry> stored;
     private final AsideCheck asideCheck;
     private final UnsafeBuffer stride;
     private final Map<StoreReader, Salvage> salvages = new LinkedHashMap<>();
-    private final ColdJob releasing;
 
     private String lastAside = "";
     /** The store has nothing before this, and age or the record of expiry explains that. */
@@ -50,35 +36,20 @@ public final class SetAsideRelease {
 
     private long expiredDueNs = Long.MIN_VALUE;
 
-    public SetAsideRelease(NodeContext node, Network network, TieringContext parts) {
-        Memory memory = node.host().memory();
-        this.node = node;
-        this.parts = parts;
-        this.segments = parts.segments();
-        this.cold = parts.newColdReader(node);
-        this.catalog = segments.catalog(memory);
-        this.reader = parts.readers().apply(network);
-        this.packer = parts.access().newPacker(network::giveWay);
-        this.ages = parts.newAges(node, cold, reader);
-        this.asideAges = new AsideAges(
-                segments,
-                memory.allocate(node.geometry().strideBytes()),
-                parts.newAges(node, cold, reader),
-                parts.expiryRule());
-        this.stored = StoredExpiry.ofEachStore(node, parts, ages);
-        cold.copies().forEach(store -> salvages.put(store, new Salvage(node, parts, store.store())));
-        this.stride = memory.allocate(node.geometry().strideBytes());
-        this.asideCheck = new AsideCheck(segments.aside(), cold::read, node.geometry(), memory, stride);
-        this.releasing = new ColdJob(node, parts.tier(), this::releaseSetAside);
-    }
-
-    /** Takes a step, and returns whether there was one. */
-    public boolean advance() {
-        return releasing.run();
+    SetAsideRelease(ColdServices parts, Network network) {
+        super(parts, network);
+        this.ages = newAges(cold);
+        this.asideAges = new AsideAges(segments, newStride(), newAges(cold), parts.expiryRule);
+        this.stored = StoredExpiry.ofEachStore(this, ages);
+        cold.copies().forEach(store -> salvages.put(store, new Salvage(this, store.store())));
+        this.stride = newStride();
+        this.asideCheck = new AsideCheck(
+                segments.aside(), cold::read, node.geometry(), node.host().memory(), stride);
     }
 
     /** A file that was set aside goes once every store has a sound copy of its segment. Otherwise the file is uploaded. */
-    private boolean releaseSetAside() {
+    @Override
+    boolean step() {
         salvages.forEach((store, salvage) -> salvage.sweepIfDue(segment -> needsNoPieces(store, segment)));
         String name = segments.aside().after(lastAside);
         if (name == null) {
@@ -88,11 +59,10 @@ public final class SetAsideRelease {
         boolean isNewRound = name.compareTo(lastAside) <= 0;
         lastAside = isNewRound ? "" : name;
         if (isNewRound) {
-            releasing.backOff();
+            backOff();
             return false;
         }
-        if (name.equals(segments.aside().firstFrom(0))
-                && asideAges.isOldOrEmpty(name, parts.tier().start())) {
+        if (name.equals(segments.aside().firstFrom(0)) && asideAges.isOldOrEmpty(name, tier.start())) {
             segments.aside().release(name);
             asideAges.forget();
             return true;
@@ -104,7 +74,7 @@ public final class SetAsideRelease {
                 .filter(store -> hasSoundCopy(store, name))
                 .count();
         if (sound == cold.copies().size() && asideCheck.mayGo(name)) {
-            parts.guard().confirm();
+            guard.confirm();
             segments.aside().release(name);
         }
         return true;
@@ -113,18 +83,16 @@ public final class SetAsideRelease {
     /** A store that lacks the file's segment is given it, and is looked at again in the next round. */
     private boolean hasSoundCopy(StoreReader store, String name) {
         long segment = SetAside.segmentOf(name);
-        SegmentDigest ours = catalog.get(segment);
         Index index = store.index(segment);
         boolean isThere = store.hasObject(index);
         if (isThere && !index.imprint().equals(cold.seal(segment))) {
-            parts.digester().doubt(segment);
+            parts.digester.doubt(segment);
         } else if (isThere && isIntact(store, index)) {
             salvages.get(store).onStored();
             return true;
-        } else if (segment < segments.oldest() && segment < parts.agreedEnd().getAsLong()) {
-            if (ours == null) {
-                parts.digester().doubt(segment);
-            } else if (!mayHaveExpired(segment)) {
+        } else if (segment < segments.oldest() && segment < parts.agreedEnd()) {
+            SegmentDigest ours = ownSeal(segment);
+            if (ours != null && !mayHaveExpired(segment)) {
                 upload(name, ours, store, index);
             }
         }
@@ -133,8 +101,7 @@ public final class SetAsideRelease {
 
     private boolean needsNoPieces(StoreReader store, long segment) {
         Index index = store.stored(segment);
-        return (index != null && isIntact(store, index))
-                || ages.mayExpireBefore(segment + node.geometry().segmentBytes());
+        return (index != null && isIntact(store, index)) || ages.mayExpireBefore(segment + segmentBytes);
     }
 
     /** An object that cannot be read is not intact, as it may lie on a bad sector. */
@@ -149,7 +116,7 @@ public final class SetAsideRelease {
     /** An old backup, or a node that was down, has what the store has since expired. Such a file stays aside until it goes for its age. */
     private boolean mayHaveExpired(long segment) {
         if (segment >= expiredEnd || node.nowNs() >= expiredDueNs) {
-            if (!parts.peers().majorityAnswers()) {
+            if (!peers.majorityAnswers()) {
                 return true;
             }
             long first = cold.first();
@@ -164,7 +131,11 @@ public final class SetAsideRelease {
     /** The file may be short or damaged. A peer may yet upload that segment, and the store is not to blame. */
     private void upload(String aside, SegmentDigest imprint, StoreReader store, Index existing) {
         StreamReader file = new StreamReader(
-                parts.terms(), segments.aside().strideSource(aside), node.geometry(), ReadGate.OPEN, reader::commit);
+                parts.storage.terms,
+                segments.aside().strideSource(aside),
+                node.geometry(),
+                ReadGate.OPEN,
+                disk::commit);
         Strides whole =
                 salvages.get(store).complete(imprint.segment(), segments.aside().tailStart(aside), file, stride);
         if (whole != null && packer.isAsSealed(imprint, whole)) {

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The segments of which this node knows that some store has no sound copy, and the reports of that. For any thread. */
-public final class StoreDamage {
+final class StoreDamage {
     private static final Logger LOG = LoggerFactory.getLogger(StoreDamage.class);
     private static final int MAX_SEGMENTS = 1024;
     private static final long REPORT_GAP_NS = TimeUnit.MINUTES.toNanos(1);

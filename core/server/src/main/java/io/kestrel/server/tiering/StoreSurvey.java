@@ -3,7 +3,7 @@ package io.kestrel.server.tiering;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
-import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,63 +16,55 @@ import java.util.concurrent.TimeUnit;
  * before the scrub's round would, and fills a store that has been added to the list. Only the holder of the upload lease surveys,
  * so that each segment is copied once. It belongs to one thread.
  */
-public final class StoreSurvey {
+final class StoreSurvey extends ColdJob {
     /** With two names for each segment, 10 million segments take 14 hours. */
     private static final int NAMES_PER_PAGE = ScrubSchedule.MAX_WANTED;
 
     private static final long PAGE_GAP_NS = TimeUnit.SECONDS.toNanos(10);
 
-    private final NodeContext node;
-    private final TieringContext parts;
-    private final List<Store> stores;
-    private final int segmentBytes;
-
     private long position;
-    private long dueNs;
+    private long pageDueNs = Long.MIN_VALUE;
 
     /** The claim under which this pass began, and whether the pass has found a segment to copy. */
     private long claim;
 
     private boolean hasFoundLack;
 
-    public StoreSurvey(NodeContext node, TieringContext parts) {
-        this.node = node;
-        this.parts = parts;
-        this.stores = parts.store().copies();
-        this.segmentBytes = node.geometry().segmentBytes();
-        this.dueNs = node.nowNs();
+    StoreSurvey(ColdServices parts, Network network) {
+        super(parts, network);
     }
 
-    /** Takes a step, and returns whether there was one. Failures are left to the rest of the cold tier's upkeep to report. */
-    public boolean advance() {
-        StoreIdentity identity = parts.guard().identity();
+    /**  Failures are left to the rest of the cold tier's upkeep to report. */
+    @Override
+    boolean step() {
+        StoreIdentity identity = guard.identity();
         if (identity != null && identity.claim() != claim) {
             claim = identity.claim();
             position = 0;
-            dueNs = node.nowNs();
+            pageDueNs = node.nowNs();
         }
-        if (node.nowNs() < dueNs
-                || !parts.lease().mayUpload()
-                || parts.tier().stillOwedFrom() < 0
-                || parts.schedule().hasWanted()) {
+        if (node.nowNs() < pageDueNs
+                || !parts.lease.mayUpload()
+                || tier.stillOwedFrom() < 0
+                || parts.schedule.hasWanted()) {
             return false;
         }
-        long end = parts.tier().storedEnd();
+        long end = tier.storedEnd();
         position = position < end ? position : 0;
         hasFoundLack &= position > 0;
         long from = Math.max(position, parts.keptFrom());
         if (from >= end) {
             if (end >= 0) {
-                parts.tier().onSurveyed(claim, end);
+                tier.onSurveyed(claim, end);
             }
             return false;
         }
-        dueNs = node.nowNs() + PAGE_GAP_NS;
+        pageDueNs = node.nowNs() + PAGE_GAP_NS;
         try {
             long reached = surveyPage(from, Math.min(end, from + (long) NAMES_PER_PAGE * segmentBytes));
             position = reached < end ? reached : 0;
             if (position == 0 && !hasFoundLack) {
-                parts.tier().onSurveyed(claim, end);
+                tier.onSurveyed(claim, end);
             }
             return true;
         } catch (UncheckedIOException _) {
@@ -96,7 +88,7 @@ public final class StoreSurvey {
     private long surveyPage(long from, long limit) {
         long end = limit;
         List<Set<Long>> listed = new ArrayList<>();
-        for (Store store : stores) {
+        for (Store store : cold.store().copies()) {
             List<String> names = store.list(Index.stem(from), NAMES_PER_PAGE);
             long last = names.size() < NAMES_PER_PAGE ? -1 : Index.segmentOf(names.getLast());
             end = last < 0 ? end : Math.clamp(last, from + segmentBytes, end);
@@ -109,11 +101,9 @@ public final class StoreSurvey {
                     .filter(segments -> segments.contains(segment))
                     .count();
             // Nothing can mend what no store and no disk has, so one segment of such a hole is enough to report it.
-            boolean canBeCopied = copies > 0
-                    || segment >= parts.segments().oldest()
-                    || parts.peers().anyHas(segment);
-            if (copies < stores.size() && (canBeCopied || !isInHole)) {
-                parts.schedule().want(segment);
+            boolean canBeCopied = copies > 0 || segment >= segments.oldest() || peers.anyHas(segment);
+            if (copies < listed.size() && (canBeCopied || !isInHole)) {
+                parts.schedule.want(segment);
                 hasFoundLack |= canBeCopied;
             }
             isInHole = copies == 0;

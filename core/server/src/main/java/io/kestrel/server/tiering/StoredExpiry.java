@@ -3,13 +3,11 @@ package io.kestrel.server.tiering;
 import io.kestrel.archive.Expiry;
 import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.SegmentStart;
-import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
-import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.archive.cold.StoreReader;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,16 +15,13 @@ import org.slf4j.LoggerFactory;
  * One cold store's copy of the record of {@link Expiry}, in the object {@code start}. When every disk is lost, only that tells what has
  * expired from what is missing. It belongs to one thread.
  */
-public final class StoredExpiry {
+final class StoredExpiry {
     private static final Logger LOG = LoggerFactory.getLogger(StoredExpiry.class);
-    private static final String NAME = "start";
-    private static final int BYTES = 2 * Long.BYTES;
 
-    private final TieringContext parts;
-    private final Store store;
+    private final ColdJob job;
+    private final StoreReader store;
     private final Expiry record;
     private final SegmentAges ages;
-    private final UnsafeBuffer buffer;
 
     /** What the object was last known to say; negative until it has been read or written. */
     private long storedEnd = -1;
@@ -37,23 +32,16 @@ public final class StoredExpiry {
     /** The operator has undone an order, which the object may still state. */
     private boolean isOutdated;
 
-    private StoredExpiry(NodeContext node, TieringContext parts, Store store, SegmentAges ages) {
-        this.parts = parts;
+    private StoredExpiry(ColdJob job, StoreReader store, SegmentAges ages) {
+        this.job = job;
         this.store = store;
-        this.record = parts.segments().expiry();
+        this.record = job.segments.expiry();
         this.ages = ages;
-        this.buffer = node.host().memory().allocate(BYTES);
     }
 
-    /** What the store's object says; 0 if it is missing or damaged. */
-    public static long readFrom(Store store, UnsafeBuffer buffer) {
-        boolean isThere = store.get(NAME, 0, buffer, BYTES) == BYTES;
-        return isThere && buffer.getLong(0) == ~buffer.getLong(Long.BYTES) ? buffer.getLong(0) : 0;
-    }
-
-    static List<StoredExpiry> ofEachStore(NodeContext node, TieringContext parts, SegmentAges ages) {
-        return parts.store().copies().stream()
-                .map(copy -> new StoredExpiry(node, parts, copy, ages))
+    static List<StoredExpiry> ofEachStore(ColdJob job, SegmentAges ages) {
+        return job.cold.copies().stream()
+                .map(copy -> new StoredExpiry(job, copy, ages))
                 .toList();
     }
 
@@ -63,30 +51,29 @@ public final class StoredExpiry {
      * @param first the store's oldest segment, or {@link Long#MAX_VALUE}
      */
     void explainStart(long first) {
-        StoreIdentity present = parts.guard().identity();
-        if (!Objects.equals(identity, present)
-                || history != parts.guard().history().id()) {
+        StoreIdentity present = job.guard.identity();
+        if (!Objects.equals(identity, present) || history != job.guard.history().id()) {
             // The store that has been claimed may be an empty one, and each history has its own object.
-            history = parts.guard().history().id();
+            history = job.guard.history().id();
             identity = present;
             storedEnd = -1;
-            isOutdated = parts.expiryRule().orders().choice().keeps();
+            isOutdated = job.parts.expiryRule.orders().choice().keeps();
         }
         if (isOutdated) {
-            parts.start().followLog();
-            isOutdated = !write(parts.expiryRule().orders().choice().position());
+            job.parts.start.followLog();
+            isOutdated = !write(job.parts.expiryRule.orders().choice().position());
         }
         if (isOutdated || (first == 0 && history == 0) || first == Long.MAX_VALUE) {
             return;
         }
         if (storedEnd < first) {
-            storedEnd = readFrom(store, buffer);
+            storedEnd = store.recordedExpiry();
         }
         record.extendTo(Math.min(storedEnd, first));
-        if (record.end() < first && parts.peers().hasSeenLoss()) {
+        if (record.end() < first && job.peers.hasSeenLoss()) {
             // Releases of format 1 did not keep the object up to date, and left only timestamps to go by.
             SegmentStart start = ages.startOf(first);
-            if (start != null && start.isFormat1() && parts.expiryRule().looksTooOld(start.timestampNs())) {
+            if (start != null && start.isFormat1() && job.parts.expiryRule.looksTooOld(start.timestampNs())) {
                 record.extendTo(first);
             }
         }
@@ -106,13 +93,11 @@ public final class StoredExpiry {
 
     private boolean write(long end) {
         try {
-            buffer.putLong(0, end);
-            buffer.putLong(Long.BYTES, ~end);
-            store.put(NAME, buffer, BYTES);
+            store.recordExpiry(end);
             storedEnd = end;
             return true;
         } catch (UncheckedIOException e) {
-            LOG.debug("The object {} will be written later: {}", NAME, e.getMessage());
+            LOG.debug("The store's record of expiry will be written later: {}", e.getMessage());
             return false;
         }
     }

@@ -4,11 +4,10 @@ import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
-import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Geometry;
-import io.kestrel.log.History;
+import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
@@ -16,8 +15,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Hashes the cold tier's copy of a range, for a thread that must not wait for the store. A store that fails or hangs has no copy. */
@@ -51,27 +48,24 @@ public final class StoredRanges {
     }
 
     private final NodeContext node;
+    private final NodeStorage storage;
     private final Geometry geometry;
-    private final Store store;
-    private final Supplier<History> history;
 
     /** The first stays here until the store has answered. */
     private final Queue<Lookup> open = new ConcurrentLinkedQueue<>();
 
     private volatile Runnable wake = () -> {};
 
-    /** @param store null without a cold tier */
-    public StoredRanges(NodeContext node, Store store, Supplier<History> history) {
+    StoredRanges(NodeContext node, NodeStorage storage) {
         this.node = node;
+        this.storage = storage;
         this.geometry = node.geometry();
-        this.store = store;
-        this.history = history;
     }
 
     /** For any thread. The range is a whole segment, or lies within one stride. */
     public Lookup lookUp(long from, long end) {
         Lookup lookup = new Lookup(from, end);
-        lookup.isDone = store == null || hangs();
+        lookup.isDone = storage.store == null || hangs();
         if (!lookup.isDone) {
             open.add(lookup);
             wake.run();
@@ -79,10 +73,10 @@ public final class StoredRanges {
         return lookup;
     }
 
-    /** The step of a thread that may wait for the store, and that sleeps on that network. */
-    public BooleanSupplier fetcher(Network network) {
+    /** For a thread that may wait for the store, and that sleeps on that network. */
+    ColdJob newFetcher(ColdServices parts, Network network) {
         wake = network::wake;
-        return new Fetcher()::advance;
+        return new Fetcher(parts, network);
     }
 
     private boolean hangs() {
@@ -91,26 +85,25 @@ public final class StoredRanges {
     }
 
     /** It goes by checksums alone, as this node's own seal is what is in doubt. */
-    private final class Fetcher {
+    private final class Fetcher extends ColdJob {
         private final Hasher hasher = new Hasher();
+        private final ColdReader unchecked =
+                new ColdReader(storage.store, geometry, node.host().memory());
+        private final StoredTail tail = new StoredTail(
+                storage.store, StoredTail.FOLDER, geometry, node.host().memory(), null);
+        private final UnsafeBuffer bytes = newStride();
 
-        /** These are null until the first question, as most processes ask none. */
-        private ColdReader cold;
+        Fetcher(ColdServices parts, Network network) {
+            super(parts, network);
+        }
 
-        private StoredTail tail;
-        private UnsafeBuffer bytes;
-
-        boolean advance() {
+        @Override
+        boolean step() {
             Lookup lookup = open.peek();
             if (lookup == null) {
                 return false;
             }
-            if (cold == null) {
-                cold = new ColdReader(store, geometry, node.host().memory());
-                tail = new StoredTail(
-                        store, StoredTail.FOLDER, geometry, node.host().memory(), null);
-                bytes = node.host().memory().allocate(geometry.strideBytes());
-            }
+
             try {
                 boolean isSegment = lookup.end - lookup.from == geometry.segmentBytes();
                 lookup.digest = isSegment ? ofSegment(lookup.from) : withinStride(lookup.from, lookup.end);
@@ -123,7 +116,7 @@ public final class StoredRanges {
         }
 
         private Digest ofSegment(long segment) {
-            Index index = cold.index(segment);
+            Index index = unchecked.index(segment);
             return index == null
                     ? null
                     : new Digest(index.imprint().end(), index.imprint().digest(), 0);
@@ -132,10 +125,10 @@ public final class StoredRanges {
         private Digest withinStride(long from, long wantedEnd) {
             long stride = geometry.strideStart(from);
             long end = wantedEnd;
-            if (!cold.read(stride, bytes)) {
-                List<StoredTail.Piece> pieces = tail.list(history.get()).piecesOf(stride);
+            if (!unchecked.read(stride, bytes)) {
+                List<StoredTail.Piece> pieces = tail.list(storage.history()).piecesOf(stride);
                 end = pieces.isEmpty() ? from : Math.min(end, pieces.getFirst().end());
-                if (end <= from || !tail.read(stride, end, bytes, cold)) {
+                if (end <= from || !tail.read(stride, end, bytes, unchecked)) {
                     return null;
                 }
             }

@@ -5,12 +5,13 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.RevokedKeys;
+import io.kestrel.server.ownership.StoreGuard;
+import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.runtime.NodeContext;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -26,7 +27,7 @@ public final class StoredRevocations {
 
     private final NodeContext node;
     private final Store store;
-    private final Supplier<StoreIdentity> identity;
+    private final StoreGuard guard;
     private final RevokedKeys revoked;
     private final UnsafeBuffer buffer;
 
@@ -38,19 +39,23 @@ public final class StoredRevocations {
     private long[] stored = {};
     private long dueNs = Long.MIN_VALUE;
 
-    public StoredRevocations(NodeContext node, Store store, Supplier<StoreIdentity> identity, RevokedKeys revoked) {
+    /** Before a loss is accepted, it waits for the store. */
+    StoredRevocations(NodeContext node, NodeStorage storage, Store store) {
         this.node = node;
         this.store = store;
-        this.identity = identity;
-        this.revoked = revoked;
+        this.guard = storage.guard;
+        this.revoked = storage.replicatedState.revokedKeys();
         // Over twice what a checkpoint can hold.
         this.buffer = node.host().memory().allocate(node.geometry().strideBytes() / 4);
+        if (storage.mode.acceptsLoss()) {
+            read();
+        }
     }
 
     /** Takes a step, and returns whether there was one. Failures are left to the cold tier's upkeep to report. */
-    public boolean advance() {
+    boolean advance() {
         long[] keyIds = revoked.forGood();
-        StoreIdentity present = identity.get();
+        StoreIdentity present = guard.identity();
         boolean mustWrite = Objects.equals(ownReadFrom, present) && !Arrays.equals(keyIds, stored);
         if (node.nowNs() < dueNs || present == null || (!mustWrite && present.equals(readFrom))) {
             return false;
@@ -69,8 +74,8 @@ public final class StoredRevocations {
     }
 
     /** Waits for the store. An object that cannot be read hides no other, but this throws in the end. */
-    public void read() {
-        StoreIdentity before = identity.get();
+    private void read() {
+        StoreIdentity before = guard.identity();
         UncheckedIOException failure = null;
         for (int writer = 0; writer < Membership.SLOTS; writer++) {
             try {

@@ -1,19 +1,17 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.SegmentDigest;
-import io.kestrel.archive.cold.ColdReader;
-import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.function.BooleanSupplier;
 
 /**
  * Fetches from the cold tier the seals that a tool asks for, and that are older than this node's folder. A node that serves a segment
  * can then supply its seal too. Peers are not given these, as they would count each as one more node's own word.
  */
-public final class StoredSeals {
+final class StoredSeals {
     /** Several for each thread of a backup. */
     private static final int CAPACITY = 64;
 
@@ -21,7 +19,7 @@ public final class StoredSeals {
     private final SequencedMap<Long, SegmentDigest> fetched = new LinkedHashMap<>();
 
     /** For any thread. Null until it has been fetched, so the tool must ask again. */
-    public synchronized SegmentDigest take(long segment) {
+    synchronized SegmentDigest take(long segment) {
         SegmentDigest seal = fetched.remove(segment);
         if (seal == null && wanted.size() < CAPACITY) {
             wanted.add(segment);
@@ -29,16 +27,18 @@ public final class StoredSeals {
         return seal;
     }
 
-    /** The step of the thread that may wait for the store. */
-    public BooleanSupplier fetcher(NodeContext node, TieringContext parts) {
-        ColdReader cold = parts.newColdReader(node);
-        return new ColdJob(node, parts.tier(), () -> {
-            long segment = nextWanted();
-            if (segment >= 0) {
-                onFetched(segment, cold.seal(segment));
+    /** For a thread that may wait for the store. */
+    ColdJob newFetcher(ColdServices services, Network network) {
+        return new ColdJob(services, network) {
+            @Override
+            boolean step() {
+                long segment = nextWanted();
+                if (segment >= 0) {
+                    onFetched(segment, cold.seal(segment));
+                }
+                return segment >= 0;
             }
-            return segment >= 0;
-        })::run;
+        };
     }
 
     private synchronized long nextWanted() {

@@ -5,6 +5,7 @@ import io.kestrel.server.ownership.StoreGuard;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
  * gets the stream. Therefore any voter uploads once it has had committed bytes for half a minute that no node reports as stored.
  * Each store of a list has its own schedule, so one that is down or hangs holds up no other.
  */
-public final class TailSchedule {
+final class TailSchedule {
     private static final long HOLDERS_GAP_NS = TimeUnit.SECONDS.toNanos(20);
     private static final long OTHERS_PATIENCE_NS = TimeUnit.SECONDS.toNanos(30);
     /** The other nodes step in one after another, this far apart. */
@@ -45,7 +46,7 @@ public final class TailSchedule {
 
     private volatile Mark listConfirmed;
 
-    public TailSchedule(NodeContext node, PeerArchives peers, LongSupplier history, int storeCount) {
+    TailSchedule(NodeContext node, PeerArchives peers, LongSupplier history, int storeCount) {
         this.node = node;
         this.peers = peers;
         this.history = history;
@@ -56,12 +57,12 @@ public final class TailSchedule {
         this.stores = IntStream.range(0, storeCount).mapToObj(OfStore::new).toList();
     }
 
-    public OfStore of(int storeNumber) {
+    OfStore of(int storeNumber) {
         return stores.get(storeNumber);
     }
 
     /** For any thread: this node has seen that every store has the stream up to here, within a segment; or 0. */
-    public long storedEnd() {
+    long storedEnd() {
         long end = Long.MAX_VALUE;
         for (int i = 0; i < stores.size(); i++) {
             end = Math.min(end, endOf(stores.get(i).stored));
@@ -70,7 +71,7 @@ public final class TailSchedule {
     }
 
     /** For the digest worker's thread: an operator waits until the cold tier has all before that offset. */
-    public void request(long end) {
+    void request(long end) {
         if (end > endOf(requested) || stores.stream().noneMatch(OfStore::isRequested)) {
             requested = mark(end);
         }
@@ -83,7 +84,7 @@ public final class TailSchedule {
      *
      * @param acknowledgedEnd negative if this node follows nobody; the stores must then have its latest commit position
      */
-    public boolean flush(long acknowledgedEnd, long commit, long segmentsEnd) {
+    boolean flush(long acknowledgedEnd, long commit, long segmentsEnd) {
         if (acknowledgedEnd < 0 || endOf(flushed) < acknowledgedEnd) {
             flushed = mark(commit);
         }
@@ -95,13 +96,33 @@ public final class TailSchedule {
     }
 
     /** For any thread. */
-    public ArchiveStatus.Confirmation confirmation() {
+    ArchiveStatus.Confirmation confirmation() {
         Mark latest = stores.size() == 1 ? stores.getFirst().confirmed : listConfirmed;
         return new ArchiveStatus.Confirmation(endOf(latest), node.nowNs() - latest.atNs);
     }
 
-    /** For one thread, which may wait for the stores. What each has confirmed counts only if they then prove to be different places. */
-    void confirmList(StoreGuard guard) {
+    /**
+     * Confirms the stores of a list together: once after a start, so that a wrong list is soon reported, and whenever each store by itself has
+     * been confirmed for a {@code seal}. That takes a thread of its own, so that no store's uploads wait for another store.
+     */
+    ColdJob newListConfirmation(ColdServices services, Network network) {
+        return new ColdJob(services, network) {
+            private boolean hasConfirmed;
+
+            @Override
+            boolean step() {
+                if (!hasConfirmed && guard.identity() != null && guard.mayWrite()) {
+                    guard.confirm();
+                    hasConfirmed = true;
+                }
+                confirmList(guard);
+                return false;
+            }
+        };
+    }
+
+    /** What each store has confirmed counts only if they then prove to be different places. */
+    private void confirmList(StoreGuard guard) {
         long inHistory = history.getAsLong();
         long end = Long.MAX_VALUE;
         long beganNs = Long.MAX_VALUE;
@@ -117,7 +138,7 @@ public final class TailSchedule {
     }
 
     /** For the digest worker's thread, which never waits for the store. {@code segmentsEnd} is as {@link io.kestrel.archive.cold.ColdTier#storedEnd}. */
-    public void review(long commit, long segmentsEnd) {
+    void review(long commit, long segmentsEnd) {
         long known = knownEnd(segmentsEnd);
         if (endOf(unstored) <= known && commit > known) {
             unstored = mark(commit);
@@ -127,7 +148,7 @@ public final class TailSchedule {
     }
 
     /** One store's part of the schedule. */
-    public final class OfStore {
+    final class OfStore {
         /** Which store of the list. */
         final int number;
         /** What this node last found in the store. */

@@ -1,9 +1,7 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.DigestCatalog;
 import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.SegmentDigest;
-import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Index;
@@ -14,7 +12,6 @@ import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.log.History;
 import io.kestrel.server.ownership.StoreClaims;
-import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,29 +20,22 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Gives one cold store the committed part of the unfinished segment, whenever the {@link TailSchedule} says so. Each round starts
  * from the store's own listing, so any node can carry on from any other, and two at once only repeat work. It belongs to one thread.
  */
-public final class TailUploader {
+final class TailUploader extends ColdJob {
     /** A piece is read again after this long, as the scrub reads only whole segments. */
     private static final long REREAD_GAP_NS = TimeUnit.HOURS.toNanos(1);
 
     private static final long SWEEP_GAP_NS = TimeUnit.SECONDS.toNanos(20);
 
-    private final NodeContext node;
-    private final TieringContext parts;
     private final TailSchedule.OfStore schedule;
     private final Store store;
-    private final ColdReader cold;
+    private final ColdReader own;
     private final SegmentAges ages;
-    private final DigestCatalog catalog;
-    private final BooleanSupplier owesComparison;
-    private final StreamReader log;
-    private final ColdJob job;
     private final UnsafeBuffer ours;
     private final UnsafeBuffer theirs;
 
@@ -62,59 +52,44 @@ public final class TailUploader {
     private long keyId;
     private long rereadDueNs = Long.MIN_VALUE;
 
-    /** @param owesComparison true while the cluster may be running on old copies of its disks */
-    public TailUploader(
-            NodeContext node,
-            Network network,
-            TieringContext parts,
-            TailSchedule.OfStore schedule,
-            BooleanSupplier owesComparison) {
-        this.node = node;
-        this.parts = parts;
+    TailUploader(ColdServices parts, Network network, TailSchedule.OfStore schedule) {
+        super(parts, network);
         this.schedule = schedule;
-        this.owesComparison = owesComparison;
-        this.log = parts.readers().apply(network);
-        this.store = parts.store().copies().get(schedule.number);
-        this.cold = parts.access().newReader(store);
-        this.ages = parts.newAges(node, cold, log);
-        this.catalog = parts.segments().catalog(node.host().memory());
-        this.oldestAtStart = parts.segments().oldest();
-        this.owesCheckForGap = parts.store().copies().size() > 1;
-        this.job = new ColdJob(node, parts.tier(), this::uploadIfDue);
-        this.ours = node.host().memory().allocate(node.geometry().strideBytes());
-        this.theirs = node.host().memory().allocate(node.geometry().strideBytes());
+        this.store = cold.copies().get(schedule.number).store();
+        this.own = parts.access.newReader(store);
+        this.ages = newAges(own);
+        this.oldestAtStart = segments.oldest();
+        this.owesCheckForGap = cold.copies().size() > 1;
+        this.ours = newStride();
+        this.theirs = newStride();
     }
 
-    /** Takes a step, and returns whether there was one. */
-    public boolean advance() {
-        return job.run();
-    }
-
-    private boolean uploadIfDue() {
+    @Override
+    boolean step() {
         StoreIdentity earlier = identity;
-        identity = parts.guard().identity(schedule.number);
+        identity = guard.identity(schedule.number);
         if (!Objects.equals(earlier, identity)) {
             schedule.forget();
             rereadDueNs = Long.MIN_VALUE;
         }
         long beganNs = node.nowNs();
-        History history = parts.guard().history();
+        History history = guard.history();
         // A node publishes no commit position while it recovers, nor one beyond bytes that it has yet to prove.
-        long commit = parts.terms().commit();
+        long commit = parts.storage.terms.commit();
         long segment = node.geometry().segmentStart(commit);
         boolean mayWrite = identity != null
                 && commit > 0
                 && node.isVoter()
                 && history.isBegunBy(commit)
-                && parts.guard().mayWrite()
-                && !owesComparison.getAsBoolean();
+                && guard.mayWrite()
+                && !parts.storage.witness.owesComparison();
         if (mayWrite && owesCheckForGap) {
             markIfBehind();
         }
         // A tail is of use only behind the segment before it, so a backlog of whole segments goes first.
-        long segmentsEnd = Math.max(parts.tier().storedEnd(), schedule.aheadEnd());
+        long segmentsEnd = Math.max(tier.storedEnd(), schedule.aheadEnd());
         boolean mayUpload = mayWrite && segmentsEnd == segment;
-        if (mayUpload || !mayWrite || !parts.lease().mayUpload()) {
+        if (mayUpload || !mayWrite || !parts.lease.mayUpload()) {
             sweepDueNs = beganNs + SWEEP_GAP_NS;
         } else if (beganNs >= sweepDueNs) {
             // A busy stream may always have a backlog, and its old pieces must not outlive their segments' expiry.
@@ -122,18 +97,17 @@ public final class TailUploader {
             list(history, false);
             deleteReplaced(history, segmentsEnd, 0);
         }
-        long end = mayUpload ? commit : parts.tier().storedEnd();
+        long end = mayUpload ? commit : tier.storedEnd();
         boolean isRequested = identity != null && schedule.isRequestedWithin(end);
-        if (!(mayUpload || isRequested)
-                || !schedule.isDue(parts.lease().mayUpload(), parts.tier().storedEnd())) {
+        if (!(mayUpload || isRequested) || !schedule.isDue(parts.lease.mayUpload(), tier.storedEnd())) {
             return false;
         }
-        job.backOff();
-        parts.guard().confirm(schedule.number);
+        backOff();
+        guard.confirm(schedule.number);
         if (mayUpload) {
             upload(history, commit, isRequested);
             // A server that has come back with an empty bucket takes uploads too.
-            parts.guard().confirm(schedule.number);
+            guard.confirm(schedule.number);
             schedule.onStored(history.id(), commit, beganNs);
         }
         if (isRequested && isFilled(end)) {
@@ -145,7 +119,7 @@ public final class TailUploader {
 
     /** A store that was off the list for a while has missed segments, and may have been put back without a claim. */
     private void markIfBehind() {
-        int segmentBytes = node.geometry().segmentBytes();
+
         long lastRecycled = oldestAtStart - segmentBytes;
         if (lastRecycled >= Math.max(0, parts.keptFrom())
                 && !StoreSurvey.listsAll(store, lastRecycled, oldestAtStart, segmentBytes)) {
@@ -156,10 +130,9 @@ public final class TailUploader {
 
     /** A restore goes by the store's listing, which may lack an object that can be read. */
     private void requireRestorable(History history, long end) {
-        long lastWhole =
-                Math.max(0, node.geometry().segmentStart(end) - node.geometry().segmentBytes());
+        long lastWhole = Math.max(0, node.geometry().segmentStart(end) - segmentBytes);
         list(history, false);
-        long found = new StoredEnd(cold, tail, node.geometry(), lastWhole).end();
+        long found = new StoredEnd(own, tail, node.geometry(), lastWhole).end();
         if (found < end) {
             throw failure(store.location() + " was given the stream up to position " + end
                     + ", but lists it only up to " + found + ", where a restore would end");
@@ -172,8 +145,7 @@ public final class TailUploader {
 
     /** How far this node takes the stores to reach is no proof, as a restore may have left a hole before that. */
     private boolean needsNoPieces(long segment) {
-        return cold.stored(segment) != null
-                || ages.mayExpireBefore(segment + node.geometry().segmentBytes());
+        return own.stored(segment) != null || ages.mayExpireBefore(segment + segmentBytes);
     }
 
     /** A store that was claimed empty takes new uploads at once, and gets the older segments only through the {@link StoreSurvey}. */
@@ -182,18 +154,18 @@ public final class TailUploader {
             return true;
         }
         // The mark may come from a claim that was made during this round.
-        parts.guard().confirm(schedule.number);
+        guard.confirm(schedule.number);
         // The survey ended where this node then thought that the stores did, which is too early if it was behind its
         // peers.
-        ColdTier.Survey survey = parts.tier().survey();
+        ColdTier.Survey survey = tier.survey();
         long from = Math.max(survey.end(), parts.keptFrom());
-        long to = Math.max(node.geometry().segmentStart(end), parts.peers().storedEnd());
-        StoreIdentity surveyed = parts.guard().identity();
+        long to = Math.max(node.geometry().segmentStart(end), peers.storedEnd());
+        StoreIdentity surveyed = guard.identity();
         boolean isFilled = surveyed != null
                 && survey.claim() == surveyed.claim()
-                && StoreSurvey.listsAll(store, from, to, node.geometry().segmentBytes())
+                && StoreSurvey.listsAll(store, from, to, segmentBytes)
                 && hasWhatPeersMayKeep();
-        if (isFilled && parts.peers().majorityAnswers()) {
+        if (isFilled && peers.majorityAnswers()) {
             changeIfAllowed(() -> store.delete(StoreClaims.UNFILLED));
         }
         return isFilled;
@@ -201,14 +173,14 @@ public final class TailUploader {
 
     /** A voter or standby may keep older segments than this node, and have yet to upload them. */
     private boolean hasWhatPeersMayKeep() {
-        long oldest = parts.segments().oldest();
-        long onPeers = parts.peers().mayBeKeptFrom(oldest);
+        long oldest = segments.oldest();
+        long onPeers = peers.mayBeKeptFrom(oldest);
         if (onPeers >= oldest) {
             return true;
         }
-        long from = Math.clamp(cold.first(), onPeers, oldest);
+        long from = Math.clamp(own.first(), onPeers, oldest);
         return (from == onPeers || ages.mayExpireBefore(from))
-                && StoreSurvey.listsAll(store, from, oldest, node.geometry().segmentBytes());
+                && StoreSurvey.listsAll(store, from, oldest, segmentBytes);
     }
 
     /** A store that deletes or replaces nothing, such as a write-once mount, has the stream all the same. */
@@ -216,16 +188,16 @@ public final class TailUploader {
         try {
             change.run();
         } catch (UncheckedIOException e) {
-            parts.tier().onFailure(e.getMessage());
+            tier.onFailure(e.getMessage());
         }
     }
 
     /** Lists the pieces. It forgets which were found sound, if that is long ago, the key has changed, or an operator will rely on the result. */
     private void list(History history, boolean isRequested) {
-        long presentKey = parts.access().newSigner().keyId();
+        long presentKey = parts.access.newSigner().keyId();
         if (tail == null || presentKey != keyId) {
             keyId = presentKey;
-            tail = parts.access().newTail(store);
+            tail = parts.access.newTail(store, StoredTail.FOLDER);
             checked.clear();
         }
         if (isRequested || node.nowNs() >= rereadDueNs) {
@@ -241,7 +213,7 @@ public final class TailUploader {
         list(history, isRequested);
         long segment = node.geometry().segmentStart(commit);
         if (segment > 0 && segment <= history.start()) {
-            vouchIfUnsigned(segment - node.geometry().segmentBytes());
+            vouchIfUnsigned(segment - segmentBytes);
         }
         for (long stride = segment; stride < commit; stride += ours.capacity()) {
             uploadStride(history, stride, Math.min(commit, stride + ours.capacity()));
@@ -251,11 +223,10 @@ public final class TailUploader {
 
     /** A restore wants the nodes' signature on the last whole segment, which a store that was made from a backup lacks. */
     private void vouchIfUnsigned(long segment) {
-        Index index = cold.index(segment);
-        if (index != null && !cold.isSigned(index)) {
-            SegmentDigest seal = catalog.get(segment);
+        Index index = own.index(segment);
+        if (index != null && !own.isSigned(index)) {
+            SegmentDigest seal = ownSeal(segment);
             if (seal == null) {
-                parts.digester().doubt(segment);
                 throw failure("this node has yet to learn the seal of the segment at position " + segment);
             }
             tail.vouchFor(seal);
@@ -270,8 +241,7 @@ public final class TailUploader {
         if (present.stream().anyMatch(piece -> piece.end() == end && checked.contains(piece.name()))) {
             return;
         }
-        if (log.read(stride, ours) < end - stride
-                || !history.equals(parts.guard().history())) {
+        if (disk.read(stride, ours) < end - stride || !history.equals(guard.history())) {
             throw failure("position " + stride + " cannot be read on this node");
         }
         for (StoredTail.Piece piece : present) {

@@ -1,13 +1,10 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.DigestCatalog;
 import io.kestrel.archive.SegmentDigest;
-import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreReader;
 import io.kestrel.log.Counter;
-import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  * <p>Failed uploads keep the lease moving, so the voters take turns by watching the store. Each uploads a segment that has stayed missing
  * for its own patience, which grows with its ID, and goes on until it finds that another node was quicker.
  */
-public final class UploadAhead {
+final class UploadAhead extends ColdJob {
     /** Added to the node's ID in the object's name, as one of its uploaders may be writing the same segment. */
     private static final int OWN_NAMES = 200;
 
@@ -31,14 +28,9 @@ public final class UploadAhead {
     private static final long TURN_NS = TimeUnit.SECONDS.toNanos(3);
     private static final long MAX_PATIENCE_NS = TimeUnit.SECONDS.toNanos(20);
 
-    private final NodeContext node;
-    private final TieringContext parts;
     private final TailSchedule.OfStore tail;
     private final StoreReader store;
-    private final StreamReader disk;
-    private final DigestCatalog catalog;
-    private final Packer packer;
-    private final ColdJob job;
+    private final Packer ownPacker;
 
     /** Where the uploaders stand, when they got there, and how many calls had failed by then. */
     private long storedEnd = -1;
@@ -60,29 +52,23 @@ public final class UploadAhead {
     private long patienceNs;
 
     /** @param tail names the store, and is told how far that reaches */
-    public UploadAhead(NodeContext node, Network network, TieringContext parts, TailSchedule.OfStore tail) {
+    UploadAhead(ColdServices parts, Network network, TailSchedule.OfStore tail) {
+        super(parts, network);
         this.tail = tail;
-        this.node = node;
-        this.parts = parts;
-        this.store = parts.newColdReader(node).copies().get(tail.number);
-        this.disk = parts.readers().apply(network);
-        this.catalog = parts.segments().catalog(node.host().memory());
-        this.packer = parts.access().newPacker(node.slot() + OWN_NAMES, network::giveWay);
-        this.job = new ColdJob(node, parts.tier(), () -> isNeeded() && uploadNext());
+        this.store = cold.copies().get(tail.number);
+        this.ownPacker = parts.access.newPacker(node.slot() + OWN_NAMES, network::giveWay);
     }
 
-    /** Takes a step, and returns whether there was one. */
-    public boolean advance() {
-        boolean advanced = job.run();
-        tail.setAheadEnd(next);
-        return advanced;
+    @Override
+    boolean step() {
+        return isNeeded() && uploadNext();
     }
 
     private boolean isNeeded() {
         StoreIdentity earlier = identity;
-        identity = parts.guard().identity(tail.number);
+        identity = guard.identity(tail.number);
         boolean isNeeded =
-                areUploadersHeldUp() && node.isVoter() && parts.guard().mayWrite() && Objects.equals(earlier, identity);
+                areUploadersHeldUp() && node.isVoter() && guard.mayWrite() && Objects.equals(earlier, identity);
         if (!isNeeded) {
             moveTo(0);
             patienceNs = turnNs();
@@ -92,8 +78,8 @@ public final class UploadAhead {
 
     private boolean areUploadersHeldUp() {
         long nowNs = node.nowNs();
-        long agreedEnd = parts.agreedEnd().getAsLong();
-        long end = Math.max(0, Math.max(parts.tier().storedEnd(), parts.peers().storedEnd()));
+        long agreedEnd = parts.agreedEnd();
+        long end = Math.max(0, parts.storedEnd());
         long failures = node.counters().get(Counter.COLD_FAILURES);
         if (end != storedEnd || end >= agreedEnd) {
             storedEnd = end;
@@ -110,11 +96,11 @@ public final class UploadAhead {
     }
 
     private boolean uploadNext() {
-        long segment = Math.max(Math.max(next, storedEnd), parts.segments().oldest());
+        long segment = Math.max(Math.max(next, storedEnd), segments.oldest());
         if (segment != next) {
             moveTo(segment);
         }
-        SegmentDigest seal = segment < parts.agreedEnd().getAsLong() ? catalog.get(segment) : null;
+        SegmentDigest seal = segment < parts.agreedEnd() ? catalog.get(segment) : null;
         if (seal == null) {
             return false;
         }
@@ -123,11 +109,11 @@ public final class UploadAhead {
         } else {
             missingSinceNs = Math.min(missingSinceNs, node.nowNs());
             if (node.nowNs() - missingSinceNs < patienceNs) {
-                job.backOff();
+                backOff();
                 return false;
             }
-            packer.pack(seal, disk);
-            node.counters().add(Counter.COLD_BYTES_WRITTEN, packer.store(store.store(), null, this::onWritten));
+            ownPacker.pack(seal, disk);
+            node.counters().add(Counter.COLD_BYTES_WRITTEN, ownPacker.store(store.store(), null, this::onWritten));
         }
         moveTo(seal.end());
         return true;
@@ -140,6 +126,7 @@ public final class UploadAhead {
 
     private void moveTo(long segment) {
         next = segment;
+        tail.setAheadEnd(segment);
         missingSinceNs = Long.MAX_VALUE;
     }
 

@@ -181,7 +181,7 @@ public final class UploadLease {
         }
         boolean isNext = number == 0 && rival <= 0 && isFirst;
         claimDueNs = isNext && isFit
-                ? Math.min(claimDueNs, nowNs + TICKS_BEFORE_CLAIM * TieringContext.tickNs(node))
+                ? Math.min(claimDueNs, nowNs + TICKS_BEFORE_CLAIM * ColdServices.tickNs(node))
                 : Long.MAX_VALUE;
         if (nowNs >= claimDueNs || takesOver) {
             int nodes = Membership.SLOTS;

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * <p>Starts are also staggered. Uploads that start together end together, so room would come in rare bursts, and one
  * direction would be idle while all of them write or all read back. For any thread.
  */
-public final class UploadWindow {
+final class UploadWindow {
     /** Uploads that are about this short are never too many, so a fast store gets every stream however its times vary. */
     private static final long SHORT_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -33,12 +33,12 @@ public final class UploadWindow {
     private long cycleNs;
 
     /** @param shortestGapNs how often an idle stream looks for work, below which a gap would only delay it */
-    public UploadWindow(int streams, long shortestGapNs) {
+    UploadWindow(int streams, long shortestGapNs) {
         this.streams = streams;
         this.shortestGapNs = shortestGapNs;
     }
 
-    public synchronized boolean isUploading() {
+    synchronized boolean isUploading() {
         return underWay > 0;
     }
 

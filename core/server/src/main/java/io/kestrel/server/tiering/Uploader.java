@@ -1,12 +1,8 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.SegmentDigest;
-import io.kestrel.archive.cold.ColdReader;
-import io.kestrel.archive.cold.ColdTier;
-import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 
 /**
@@ -14,18 +10,11 @@ import java.util.function.LongPredicate;
  * node looks for what its peers have stored, and uploads it if it is missing after all. So it does
  * with what the {@link ColdScrub} finds damaged. The rest needs the lease.
  */
-public final class Uploader {
-    private static final int TICKS_BEFORE_RETRY = 10;
+final class Uploader extends ColdJob {
     private static final int TICKS_FOR_PEERS_ANCHOR = 20;
 
-    private final NodeContext node;
-    private final TieringContext parts;
-    private final UploadWindow window;
-    private final ColdTier tier;
-    private final ColdReader cold;
     private final SegmentCopier copier;
     private final LongPredicate isWanted;
-    private final BooleanSupplier stopsAlone;
 
     /** What is missing before this needs no lease. */
     private long overdueEnd;
@@ -36,27 +25,22 @@ public final class Uploader {
     private boolean isWriting;
     private boolean isAlone;
     private long startedNs;
-    private long dueNs = Long.MIN_VALUE;
+    private long uploadDueNs = Long.MIN_VALUE;
     private long anchorDueNs = Long.MAX_VALUE;
 
-    /** @param stopsAlone true once this node is stopping and follows nobody. It then cannot wait for a holder of the lease that may have gone */
-    public Uploader(
-            NodeContext node, Network network, TieringContext parts, UploadWindow window, BooleanSupplier stopsAlone) {
-        this.stopsAlone = stopsAlone;
-        this.node = node;
-        this.parts = parts;
-        this.window = window;
-        this.tier = parts.tier();
-        this.cold = parts.newColdReader(node);
-        this.copier = new SegmentCopier(node, network, parts, this::onStored);
-        this.isWanted = segment -> segment < overdueEnd || (parts.lease().mayUpload() && window.mayStart(node.nowNs()));
+    Uploader(ColdServices parts, Network network) {
+        super(parts, network);
+        this.copier = new SegmentCopier(this, this::onStored);
+        this.isWanted =
+                segment -> segment < overdueEnd || (parts.lease.mayUpload() && parts.window.mayStart(node.nowNs()));
     }
 
     /** Reading and uploading take turns, as room waits for both. */
-    public boolean advance() {
+    @Override
+    boolean step() {
         if (isTimingRead) {
-            // A reading is timed until the thread is free for its next step, as an UploadTrial is.
-            parts.scrub().timer().onEnded(startedNs, node.nowNs(), wasReadSound);
+            // A reading is timed until the thread is free for its next step, as a trial is.
+            parts.scrub.timer().onEnded(startedNs, node.nowNs(), wasReadSound);
             isTimingRead = false;
         }
         seekAnchor();
@@ -69,47 +53,45 @@ public final class Uploader {
     }
 
     private boolean readNext() {
-        int resets = parts.segments().resets();
-        long from = Math.max(parts.segments().oldest(), tier.heldEnd(resets));
-        long end = Math.min(parts.retention().dueEnd(), tier.checkedEnd(resets));
-        long segment = parts.scrub().take(from, end, parts.isRoomWanting());
+        int resets = segments.resets();
+        long from = Math.max(segments.oldest(), tier.heldEnd(resets));
+        long end = Math.min(parts.retention.dueEnd(), tier.checkedEnd(resets));
+        long segment = parts.scrub.take(from, end, parts.isRoomWanting());
         if (segment >= 0) {
             startedNs = node.nowNs();
-            parts.scrub().timer().onBegan(startedNs);
+            parts.scrub.timer().onBegan(startedNs);
             isTimingRead = true;
             wasReadSound = scrub(segment);
-            parts.scrub().giveBack(segment, wasReadSound);
+            parts.scrub.giveBack(segment, wasReadSound);
         }
         return segment >= 0;
     }
 
     /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
     private boolean storeNext() {
-        overdueEnd = Math.min(
-                parts.digester().sealedEnd(),
-                stopsAlone.getAsBoolean() ? Long.MAX_VALUE : parts.peers().storedEnd());
-        long limit = Math.max(parts.agreedEnd().getAsLong(), overdueEnd);
-        long segment = node.nowNs() < dueNs ? -1 : tier.take(preferredFrom(), limit, isWanted);
+        overdueEnd = Math.min(parts.digester.sealedEnd(), parts.stopsAlone ? Long.MAX_VALUE : peers.storedEnd());
+        long limit = Math.max(parts.agreedEnd(), overdueEnd);
+        long segment = node.nowNs() < uploadDueNs ? -1 : tier.take(preferredFrom(), limit, isWanted);
         if (segment < 0) {
             return false;
         }
         startedNs = node.nowNs();
         isWriting = segment >= overdueEnd;
-        isAlone = isWriting && window.onStarted(startedNs);
+        isAlone = isWriting && parts.window.onStarted(startedNs);
         boolean stored = false;
 
         try {
-            stored = segment < parts.segments().oldest() || copier.upload(segment, !isWriting, this::endWrite);
+            stored = segment < segments.oldest() || copier.upload(segment, !isWriting, this::endWrite);
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
-            parts.lease().onUpload(false);
-            window.onFailed();
+            parts.lease.onUpload(false);
+            parts.window.onFailed();
         }
         tier.giveBack(segment, stored);
         if (isWriting) {
-            window.onEnded(false, isAlone, 0);
+            parts.window.onEnded(false, isAlone, 0);
         }
-        dueNs = stored ? Long.MIN_VALUE : node.nowNs() + TICKS_BEFORE_RETRY * TieringContext.tickNs(node);
+        uploadDueNs = stored ? Long.MIN_VALUE : node.nowNs() + retryNs(node);
         return stored;
     }
 
@@ -131,18 +113,14 @@ public final class Uploader {
     private void seekAnchor() {
         // A node that is recovering publishes no commit position, and must have the chain from a peer before it has
         // standing.
-        long segment = parts.terms().commit() > 0 ? parts.digester().missingAnchor() : -1;
+        long segment = parts.storage.terms.commit() > 0 ? parts.digester.missingAnchor() : -1;
         long laterNs = node.nowNs() + TICKS_FOR_PEERS_ANCHOR * node.settings().backgroundTickNs();
         anchorDueNs = segment < 0 ? Long.MAX_VALUE : Math.min(anchorDueNs, laterNs);
         if (node.nowNs() >= anchorDueNs) {
             anchorDueNs = laterNs;
-            try {
-                SegmentDigest seal = cold.seal(segment);
-                if (seal != null) {
-                    parts.digester().offerAnchor(seal);
-                }
-            } catch (UncheckedIOException e) {
-                tier.onFailure(e.getMessage());
+            SegmentDigest seal = cold.seal(segment);
+            if (seal != null) {
+                parts.digester.offerAnchor(seal);
             }
         }
     }
@@ -151,20 +129,18 @@ public final class Uploader {
     private void endWrite() {
         if (isWriting) {
             isWriting = false;
-            parts.lease().onWritten();
-            window.onEnded(true, isAlone, node.nowNs() - startedNs);
+            parts.lease.onWritten();
+            parts.window.onEnded(true, isAlone, node.nowNs() - startedNs);
         }
     }
 
     /** What is in memory, less the term that is about to be overwritten; but once room runs short, the oldest. */
     private long preferredFrom() {
-        return parts.retention().isShort()
-                ? 0
-                : parts.terms().floor() + node.geometry().segmentBytes();
+        return parts.retention.isShort() ? 0 : parts.storage.terms.floor() + segmentBytes;
     }
 
     private void onStored() {
-        window.onStored(node.nowNs() - startedNs);
-        parts.lease().onUpload(true);
+        parts.window.onStored(node.nowNs() - startedNs);
+        parts.lease.onUpload(true);
     }
 }

@@ -1,7 +1,8 @@
-package io.kestrel.server.tiering;
+package io.kestrel.server.replica;
 
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.server.ownership.ColdAccess;
 import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.server.runtime.NodeContext;
 import java.io.UncheckedIOException;
@@ -13,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * The object in which releases before 0.3.0 kept an {@link ExpiryOrder} until their history was handed the store. It is
  * only read, so that a restore can ask about that order.
  */
-public final class StoredOrder {
+final class StoredOrder {
     private static final Logger LOG = LoggerFactory.getLogger(StoredOrder.class);
     private static final String NAME = "expiry-order";
     private static final int STREAM = 0;
@@ -25,7 +26,7 @@ public final class StoredOrder {
     private StoredOrder() {}
 
     /** The order that this very history has left undone. An earlier history's may have been given after the two had parted. */
-    public static ExpiryOrder readFrom(Store store, long history, NodeContext node) {
+    static ExpiryOrder readFrom(Store store, long history, NodeContext node) {
         UnsafeBuffer found = node.host().memory().allocate(BYTES);
         try {
             if (history == 0 || store.get(NAME, 0, found, BYTES) != BYTES || found.getLong(HISTORY) != history) {

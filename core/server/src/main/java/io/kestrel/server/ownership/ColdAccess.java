@@ -1,4 +1,4 @@
-package io.kestrel.server.tiering;
+package io.kestrel.server.ownership;
 
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Segments;
@@ -78,16 +78,15 @@ public final class ColdAccess {
     public ColdImport newImport(Store store, History history, long commit) {
         return new ColdImport(
                 newReader(store),
-                newTail(store).list(history),
+                newTail(store, StoredTail.FOLDER).list(history),
                 segments,
                 node.host().memory(),
                 commit);
     }
 
     /** It has yet to be listed. */
-    public StoredTail newTail(Store store) {
-        return new StoredTail(
-                store, StoredTail.FOLDER, node.geometry(), node.host().memory(), newSigner());
+    public StoredTail newTail(Store store, String folder) {
+        return new StoredTail(store, folder, node.geometry(), node.host().memory(), newSigner());
     }
 
     public Packer newPacker(Runnable giveWay) {
@@ -95,11 +94,11 @@ public final class ColdAccess {
     }
 
     /** @param uploader the number in the names of its objects */
-    Packer newPacker(int uploader, Runnable giveWay) {
+    public Packer newPacker(int uploader, Runnable giveWay) {
         return new Packer(node.geometry(), node.host().memory(), uploader, newSigner(), giveWay);
     }
 
-    IndexSigner newSigner() {
+    public IndexSigner newSigner() {
         return signer(node.key().root(), streamId);
     }
 
