@@ -26,6 +26,7 @@
     <module>testing/chaos</module>
     <module>adapters/feeds</module>
     <module>adapters/soupbintcp</module>
+    <module>adapters/moldudp64</module>
     <module>examples</module>
     <module>cli</module>
     <module>testing/checks</module>

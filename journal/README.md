@@ -210,6 +210,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 ## SoupBinTCP
 
 - [Feeds: one client's messages by its own numbers](feeds.md)
+- [MoldUDP64: identical lines, and repair that ends](moldudp64.md)
 - [SoupBinTCP: logins, acknowledgments and memory](soupbintcp.md)
 - [SoupBinTCP logins take over by compare-and-set](soupbintcp-take-over.md)
 - [SoupBinTCP readers: number 0, Debug packets, and each message's time](soupbintcp-readers.md)

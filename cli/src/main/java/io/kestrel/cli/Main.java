@@ -38,6 +38,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Quantities;
 import io.kestrel.log.From;
+import io.kestrel.moldudp64.Subnet;
 import io.kestrel.server.audit.Head;
 import java.security.Security;
 import java.time.Duration;
@@ -117,6 +118,7 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, Converters.of(text -> Duration.ofNanos(Quantities.durationNs(text))))
                 .registerConverter(Endpoint.class, Converters.of(Endpoint::parse))
+                .registerConverter(Subnet.class, Converters.of(Subnet::parse))
                 .registerConverter(Head.class, Converters.of(Head::parse))
                 .registerConverter(From.class, Converters.of(SubCommand::parsePlace))
                 .setParameterExceptionHandler((e, _) -> Errors.reportUsage(e))

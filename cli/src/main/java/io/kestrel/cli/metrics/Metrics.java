@@ -6,6 +6,8 @@ import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
+import io.kestrel.moldudp64.MoldCounter;
+import io.kestrel.moldudp64.MoldServer;
 import io.kestrel.server.Node;
 import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.relay.Relay;
@@ -23,6 +25,7 @@ import java.lang.management.ThreadInfo;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
@@ -107,8 +110,9 @@ public final class Metrics {
         };
     }
 
-    public static MultiCollector of(Relay relay, Watchdog watchdog, IntSupplier soupSessions) {
-        return () -> counters(relay.counters(), relay.readers(), watchdog)
+    public static MultiCollector of(
+            Relay relay, Watchdog watchdog, IntSupplier soupSessions, Optional<MoldServer> mold) {
+        return () -> addLine(counters(relay.counters(), relay.readers(), watchdog), mold)
                 .metricSnapshot(gauge(
                         "relay_current", "1 while the relay is in touch with a leader.", relay.isCurrent() ? 1 : 0))
                 .metricSnapshot(commitPosition(relay.commit()))
@@ -118,6 +122,16 @@ public final class Metrics {
                         relay.tunnels()))
                 .metricSnapshot(gauge("soup_sessions", "Open SoupBinTCP sessions.", soupSessions.getAsInt()))
                 .build();
+    }
+
+    private static MetricSnapshots.Builder addLine(MetricSnapshots.Builder all, Optional<MoldServer> mold) {
+        for (MoldCounter counter : MoldCounter.values()) {
+            long value = mold.map(server -> server.count(counter)).orElse(0L);
+            all.metricSnapshot(total("mold_" + counter.name().toLowerCase(Locale.ROOT), counter.help, (double) value));
+        }
+        boolean isSending = mold.filter(MoldServer::isSending).isPresent();
+        return all.metricSnapshot(
+                gauge("mold_sending", "1 while the MoldUDP64 line has a session and a source.", isSending ? 1 : 0));
     }
 
     private static MetricSnapshot commitPosition(long commit) {

@@ -16,6 +16,7 @@ import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.feeds.Feed;
 import io.kestrel.log.os.Shortage;
+import io.kestrel.moldudp64.MoldServer;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.soupbintcp.Revocations;
 import io.kestrel.soupbintcp.SoupServer;
@@ -105,10 +106,14 @@ public final class RelayCommand implements Runnable {
             description = "A blank SoupBinTCP session is that client's feed, and not the whole stream.")
     Integer soupClient;
 
+    @Mixin
+    MoldOptions moldOptions;
+
     /** Off, because only a service's messages end in a trailer, and the relay cannot tell which clients are services. See journal/feeds.md. */
     @Option(
             names = "--strip-trailer",
-            description = "That client is a service; send its outputs without their last 8 bytes.")
+            description =
+                    "The --soup-client or --mold-client is a service; send its outputs without their last 8 bytes.")
     boolean stripsTrailer;
 
     @Mixin
@@ -122,8 +127,9 @@ public final class RelayCommand implements Runnable {
         if (soupClient != null && (soupAddress == null || soupClient < 0)) {
             throw new UsageException("--soup-client takes a client ID, and needs --soup.");
         }
-        if (stripsTrailer && soupClient == null) {
-            throw new UsageException("--strip-trailer needs --soup-client.");
+        Optional<MoldServer.Options> line = moldOptions.parse(stripsTrailer);
+        if (stripsTrailer && soupClient == null && line.isEmpty()) {
+            throw new UsageException("--strip-trailer needs --soup-client or --mold-client.");
         }
         Cluster cluster = options.cluster();
         HeapNeed.RELAY.require(cluster.settings(), Runtime.getRuntime().maxMemory());
@@ -134,11 +140,15 @@ public final class RelayCommand implements Runnable {
         try (Relay relay = new Relay(
                         Hosts.of(cluster, feeds), cluster, key(), address, feeds, new Relay.Options(threads));
                 SoupServer soup = soupAddress == null ? null : serveSoup(relay, address);
+                MoldServer mold = line.map(
+                                it -> new MoldServer(() -> relay.cluster().withRelays(List.of(address)), key(), it))
+                        .orElse(null);
                 Watchdog watchdog = new Watchdog();
                 MetricsServer metrics = new MetricsServer(
                         address,
-                        Metrics.of(relay, watchdog, () -> soup == null ? 0 : soup.sessions()),
-                        () -> watchdog.stuckThreads() == 0 && relay.isCurrent(),
+                        Metrics.of(
+                                relay, watchdog, () -> soup == null ? 0 : soup.sessions(), Optional.ofNullable(mold)),
+                        () -> watchdog.stuckThreads() == 0 && relay.isCurrent() && (mold == null || mold.isSending()),
                         ListingService.of(relay)::answer);
                 Crew crew = new Crew(workersOf(relay), cluster.settings())) {
             Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);
