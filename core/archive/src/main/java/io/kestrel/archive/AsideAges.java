@@ -94,14 +94,8 @@ public final class AsideAges {
             return false;
         }
         StrideSource file = aside.strideSource(name);
-        Hasher hasher = new Hasher();
-        long at = segment;
-        for (;
-                at < segment + geometry.segmentBytes() && file.read(at, stride, stride.capacity());
-                at += stride.capacity()) {
-            hasher.add(stride, stride.capacity());
-        }
-        if (hasher.finish().equals(sealed)) {
+        Strides unverified = (at, into) -> file.read(at, into, into.capacity()) ? into.capacity() : 0;
+if (sealed.equals(new Hasher().hash(unverified, segment, segment + geometry.segmentBytes(), stride))) {
             return true;
         }
         unproven.add(name);

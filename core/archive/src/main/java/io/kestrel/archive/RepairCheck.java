@@ -33,11 +33,7 @@ public final class RepairCheck {
     /** The next stride may be damaged too. A header that names the right checksum can hardly do so by chance. */
     private boolean isNamedByNext(long stride, UnsafeBuffer bytes) {
         long next = stride + bytes.capacity();
-        batch.wrap(bytes, 0);
-        while (batch.end() < next) {
-            batch.wrap(bytes, (int) (batch.end() - stride));
-        }
-        int checksum = batch.crc();
+        int checksum = batch.wrapHolding(bytes, next - 1).crc();
         return readHeader(next) && batch.wrap(nextBlock, 0).position() == next && batch.previousCrc() == checksum;
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.log;
 
+import java.util.stream.LongStream;
+
 /**
  * Where the stream's boundaries lie. No batch crosses the end of a stride, so every stride starts with a batch and
  * seeking needs no index. Every segment starts with a checkpoint, so reading can start at any of them.
@@ -30,7 +32,16 @@ public record Geometry(int segmentBytes, int strideBytes) {
         return (long) segmentCount * segmentBytes;
     }
 
-    public long strideStart(long position) {
+    /** The segments from the one that starts at {@code from}, for as long as they start before {@code end}. */
+public LongStream segments(long from, long end) {
+return LongStream.iterate(from, at -> at < end, at -> at + segmentBytes);
+}
+
+public LongStream stridesOf(long segment) {
+return LongStream.iterate(segment, at -> at < segment + segmentBytes, at -> at + strideBytes);
+}
+
+public long strideStart(long position) {
         return position & -strideBytes;
     }
 

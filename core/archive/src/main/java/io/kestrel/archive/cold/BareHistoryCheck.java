@@ -71,16 +71,11 @@ final class BareHistoryCheck {
 
     /** Tests the batch that holds the byte at that offset. Returns whether it could be read. */
     private boolean checkBatchAt(long offset, Predicate<Batch> expected) {
-        long start = geometry.strideStart(offset);
-        if (!cold.read(start, stride)) {
+        if (!cold.read(geometry.strideStart(offset), stride)) {
             lacksEvidence = true;
             return false;
         }
-        Batch batch = new Batch().wrap(stride, 0);
-        while (batch.end() <= offset) {
-            batch.wrap(stride, (int) (batch.end() - start));
-        }
-        isContradicted |= !expected.test(batch);
+        isContradicted |= !expected.test(new Batch().wrapHolding(stride, offset));
         return true;
     }
 

@@ -20,14 +20,19 @@ public final class ColdImport {
 
     private static final int SEGMENTS_SEARCHED_FOR_HOLES = 256;
 
-    private final Segments segments;
+    public final StoredEnd stored;
+
+private final Segments segments;
     private final Geometry geometry;
-    private final Memory memory;
+    private final int segmentBytes;
+private final Memory memory;
+private final UnsafeBuffer stride;
+private final DigestCatalog catalog;
     private final ColdReader cold;
     /** The disk has all before this. */
     private final long committed;
 
-    private final StoredEnd stored;
+    
     /** A segment that only the disk has, or -1. */
     private final long onlyOnDisk;
 
@@ -40,18 +45,21 @@ public final class ColdImport {
     public ColdImport(ColdReader cold, StoredTail tail, Segments segments, Memory memory, long commit) {
         this.segments = segments;
         this.geometry = segments.geometry();
-        this.memory = memory;
+        this.segmentBytes = geometry.segmentBytes();
+this.memory = memory;
+this.stride = memory.allocate(geometry.strideBytes());
+this.catalog = segments.catalog(memory);
         this.cold = cold;
         this.committed = geometry.segmentStart(commit);
         this.stored = new StoredEnd(cold, tail, geometry, committed);
         long lowest = stored.lowest;
         this.end = stored.segmentsEnd;
-        boolean isFarBehind = end - committed > bytes(ColdTier.WINDOW_SEGMENTS + SEGMENTS_COPIED_AFRESH);
+        boolean isFarBehind = end - committed > geometry.bytesOf(ColdTier.WINDOW_SEGMENTS + SEGMENTS_COPIED_AFRESH);
         this.onlyOnDisk = end > committed ? firstMissing(Math.max(segments.oldest(), cold.first()), commit) : -1;
         long first = Math.max(end, committed);
-        while (first > (isFarBehind ? Math.max(lowest, end - bytes(SEGMENTS_COPIED_AFRESH)) : lowest)
-                && isStored(first - bytes(1))) {
-            first -= bytes(1);
+        while (first > (isFarBehind ? Math.max(lowest, end - geometry.bytesOf(SEGMENTS_COPIED_AFRESH)) : lowest)
+                && isStored(first - segmentBytes)) {
+            first -= segmentBytes;
         }
         this.start = first;
     }
@@ -66,35 +74,23 @@ public final class ColdImport {
         return Math.max(stored.furthestEnd, end());
     }
 
-    /** See {@link StoredEnd#requireSignatures}. */
-    public void requireSignatures(List<IndexSigner> signers) {
-        stored.requireSignatures(signers, memory);
-    }
 
     /** Whether all that the store has beyond the disk's whole segments was written by a backup, as far as its indexes say. */
     public boolean goesOnOnlyAsABackup() {
         return end() == end
                 && end > committed
-                && LongStream.iterate(end - bytes(1), at -> at >= stored.lowest, at -> at - bytes(1))
+                && LongStream.iterate(end - segmentBytes, at -> at >= stored.lowest, at -> at - segmentBytes)
                         .allMatch(at -> cold.copies().stream()
                                 .map(copy -> copy.index(at))
                                 .allMatch(index -> index == null || Packer.isOfBackup(index)));
     }
 
-    /** See {@link StoredEnd#requireNoStrandedPieces}. */
-    public void requireNoStrandedPieces() {
-        stored.requireNoStrandedPieces();
-    }
 
     /** The epoch of the batch that ends at that offset, which is {@link #end} or the end of a segment, and not 0. */
     public int epochBefore(long batchEnd) {
-        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
-        int bytes = stored.read(geometry.strideStart(batchEnd - 1), stride);
-        Batch batch = new Batch();
-        for (int offset = 0; offset < bytes; offset += batch.length()) {
-            batch.wrap(stride, offset);
-        }
-        return batch.epoch();
+        long last = geometry.strideStart(batchEnd - 1);
+int bytes = stored.read(last, stride);
+        return new Batch().wrapHolding(stride, last + bytes - 1).epoch();
     }
 
     /** A segment, or the start of one, that only this disk has, and that {@link #copy} would drop; or -1. */
@@ -104,9 +100,8 @@ public final class ColdImport {
 
     /** The segments not long before the disk's oldest that the store lacks. Only a full check finds older holes. */
     public Set<Long> holesBeforeTheLog() {
-        long from = Math.max(cold.first(), segments.oldest() - bytes(SEGMENTS_SEARCHED_FOR_HOLES));
-        return LongStream.iterate(from, segment -> segment < segments.oldest(), segment -> segment + bytes(1))
-                .filter(segment -> !isStored(segment))
+        long from = Math.max(cold.first(), segments.oldest() - geometry.bytesOf(SEGMENTS_SEARCHED_FOR_HOLES));
+        return geometry.segments(from, segments.oldest()).filter(segment -> !isStored(segment))
                 .boxed()
                 .collect(Collectors.toSet());
     }
@@ -119,10 +114,10 @@ public final class ColdImport {
         if (cold.copies().size() == 1) {
             return List.of();
         }
-        long to = Math.max(Math.max(segments.oldest(), start), end - bytes(SEGMENTS_COPIED_AFRESH));
-        long from = Math.max(0, to - bytes(ColdTier.WINDOW_SEGMENTS));
+        long to = Math.max(Math.max(segments.oldest(), start), end - geometry.bytesOf(SEGMENTS_COPIED_AFRESH));
+        long from = Math.max(0, to - geometry.bytesOf(ColdTier.WINDOW_SEGMENTS));
         return cold.copies().stream()
-                .filter(copy -> LongStream.iterate(from, at -> at < to, at -> at + bytes(1))
+                .filter(copy -> geometry.segments(from, to)
                         .anyMatch(at -> copy.stored(at) == null && isStored(at)))
                 .map(StoreReader::store)
                 .toList();
@@ -130,9 +125,9 @@ public final class ColdImport {
 
     /** Whether the store has other bytes in the disk's last whole segment, or up to its last committed message. */
     public boolean hasParted(StreamReader disk) {
-        long last = committed - bytes(1);
+        long last = committed - segmentBytes;
         Index index = last < 0 ? null : cold.index(last);
-        SegmentDigest seal = segments.catalog(memory).read(last);
+        SegmentDigest seal = catalog.read(last);
         boolean differs = index != null && seal != null && !seal.equals(index.imprint());
         UnsafeBuffer ours = memory.allocate(geometry.strideBytes());
         UnsafeBuffer theirs = memory.allocate(geometry.strideBytes());
@@ -165,12 +160,10 @@ public final class ColdImport {
      * any, in which case this plan is out of date.
      */
     public boolean uploadWhatOnlyTheDiskHas(Packer packer, StreamReader disk) {
-        DigestCatalog catalog = segments.catalog(memory);
-        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
         boolean uploaded = false;
-        for (long segment = onlyOnDisk; segment >= 0; segment = firstMissing(segment + bytes(1), committed)) {
+        for (long segment = onlyOnDisk; segment >= 0; segment = firstMissing(segment + segmentBytes, committed)) {
             SegmentDigest imprint = segment < committed ? catalog.get(segment) : null;
-            if (imprint != null && isReadable(segment, disk, stride)) {
+            if (imprint != null && geometry.stridesOf(segment).allMatch(at -> disk.read(at, stride) == stride.capacity())) {
                 packer.pack(imprint, disk);
                 cold.copies().forEach(copy -> packer.store(copy.store(), copy.index(imprint.segment()), () -> {}));
                 uploaded = true;
@@ -179,10 +172,6 @@ public final class ColdImport {
         return uploaded;
     }
 
-    private boolean isReadable(long segment, StreamReader disk, UnsafeBuffer stride) {
-        return LongStream.iterate(segment, at -> at < segment + bytes(1), at -> at + stride.capacity())
-                .allMatch(at -> disk.read(at, stride) == stride.capacity());
-    }
 
     /** Extends the disk's log to {@link #end}. A log that is far behind is dropped, as the store has all of it. */
     public void copy() {
@@ -190,10 +179,9 @@ public final class ColdImport {
         if (start != committed) {
             segments.reset(start);
         }
-        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
-        for (long segment = start; segment < end(); segment += bytes(1)) {
+        for (long segment = start; segment < end(); segment += segmentBytes) {
             segments.forgetHashesOf(segment);
-            for (long at = segment; at < segment + bytes(1); at += stride.capacity()) {
+            for (long at = segment; at < segment + segmentBytes; at += stride.capacity()) {
                 if (at < end()) {
                     stored.read(at, stride);
                 } else {
@@ -202,44 +190,31 @@ public final class ColdImport {
                 segments.io().overwrite(at, stride);
             }
             if (segment < end) {
-                segments.catalog(memory).put(cold.seal(segment));
+                catalog.put(cold.seal(segment));
             }
         }
     }
 
     /** With a cold tier a disk is normally full. So as many of its oldest segments go as will come, if the store has them as sealed. */
     private void makeRoom() {
-        DigestCatalog catalog = segments.catalog(memory);
-        long limit = Math.min(segments.oldest() + end - start, committed - bytes(SEGMENTS_COPIED_AFRESH));
-        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
+        long limit = Math.min(segments.oldest() + end - start, committed - geometry.bytesOf(SEGMENTS_COPIED_AFRESH));
         long kept = segments.oldest();
-        for (; kept < limit; kept += bytes(1)) {
+        for (; kept < limit; kept += segmentBytes) {
             Index index = cold.stored(kept);
-            if (index == null || !index.imprint().equals(catalog.get(kept)) || !isIntact(kept, stride)) {
+            if (index == null || !index.imprint().equals(catalog.get(kept)) || !geometry.stridesOf(kept).allMatch(at -> cold.read(at, stride))) {
                 break;
             }
         }
         segments.expireBefore(kept, segments.resets());
     }
 
-    private boolean isIntact(long segment, UnsafeBuffer stride) {
-        return LongStream.iterate(segment, at -> at < segment + bytes(1), at -> at + stride.capacity())
-                .allMatch(at -> cold.read(at, stride));
-    }
 
-    private long firstMissing(long from, long to) {
-        long segment = from;
-        while (segment < to && isStored(segment)) {
-            segment += bytes(1);
-        }
-        return segment < to ? segment : -1;
-    }
+private long firstMissing(long from, long to) {
+return geometry.segments(from, to).filter(segment -> !isStored(segment)).findFirst().orElse(-1);
+}
 
     private boolean isStored(long segment) {
         return cold.stored(segment) != null;
     }
 
-    private long bytes(int segmentCount) {
-        return (long) segmentCount * geometry.segmentBytes();
-    }
 }

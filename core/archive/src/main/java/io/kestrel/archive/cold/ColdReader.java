@@ -3,7 +3,6 @@ package io.kestrel.archive.cold;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,9 +142,8 @@ public final class ColdReader implements ColdSource {
             Index index = index(at);
             SegmentDigest imprint = index != null ? index.imprint() : bareImprint(at);
             if (imprint != null && imprint.end() - imprint.segment() != geometry.segmentBytes()) {
-                String message = "the cold tier has segments of " + (imprint.end() - imprint.segment())
-                        + " bytes; put that size back in the cluster file, as it cannot change";
-                throw new UncheckedIOException(message, new IOException(message));
+                throw Store.failure("the cold tier has segments of " + (imprint.end() - imprint.segment())
+                        + " bytes; put that size back in the cluster file, as it cannot change");
             }
             if (index != null) {
                 return index;

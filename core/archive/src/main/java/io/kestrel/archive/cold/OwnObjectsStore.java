@@ -3,8 +3,6 @@ package io.kestrel.archive.cold;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -61,7 +59,7 @@ public final class OwnObjectsStore implements Store {
             store.put(name, from, length);
         } else if (isInherited(name, own)
                 && HistoryStore.reader(store, geometry, memory, own).stored(HistoryStore.segmentOf(name)) != null) {
-            throw refusal(name + " is an earlier history's, and is not replaced until `kestrel claim-store` has handed "
+            throw Store.failure(name + " is an earlier history's, and is not replaced until `kestrel claim-store` has handed "
                     + store.location() + " over");
         } else {
             store.put(ownName(name, own), from, length);
@@ -119,7 +117,7 @@ public final class OwnObjectsStore implements Store {
     private boolean mayChangeAll(History own) {
         long owning = owner.getAsLong();
         if (owning > own.id()) {
-            throw refusal(store.location() + " has been handed to a later history than this node's, " + owning
+            throw Store.failure(store.location() + " has been handed to a later history than this node's, " + owning
                     + "; if that was a drill, run `kestrel claim-store --history " + own.id() + "`");
         }
         return owning == own.id();
@@ -138,7 +136,4 @@ public final class OwnObjectsStore implements Store {
         return name.indexOf('/') < 0;
     }
 
-    private static UncheckedIOException refusal(String message) {
-        return new UncheckedIOException(message, new IOException(message));
-    }
 }

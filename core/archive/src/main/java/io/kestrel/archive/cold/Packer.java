@@ -7,7 +7,6 @@ import io.kestrel.archive.Strides;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -55,7 +54,7 @@ public final class Packer {
         for (int piece = 0, at = 0; piece < pieces; at = ends[piece++]) {
             long position = imprint.segment() + (long) piece * stride.capacity();
             if (reader.read(position, stride) != stride.capacity()) {
-                throw failure("position " + position + " cannot be read on this node");
+                throw Store.failure("position " + position + " cannot be read on this node");
             }
             giveWay.run();
             int length = codec.compress(stride, object.bytes(), at);
@@ -97,10 +96,11 @@ public final class Packer {
         onWritten.run();
         held = null;
         if (!object.download(store, sent) || !object.matchesSeal(sent)) {
-            throw failure(sent.objectName() + " did not read back from " + store.location()
+            throw Store.failure(sent.objectName() + " did not read back from " + store.location()
                     + " as the segment that was sealed");
         }
-        held = new Index(sent.imprint(), uploader, lastTimeNs(), sent.ends(), sent.checksums(), null);
+        long lastTimeNs = new Batch().wrapHolding(object.stride(), sent.imprint().end() - 1).timeNs();
+held = new Index(sent.imprint(), uploader, lastTimeNs, sent.ends(), sent.checksums(), null);
         Index signed = signer.sign(held, object.pieceHashes(held));
         store.put(Index.name(sent.imprint().segment()), indexBytes, signed.write(indexBytes, checksum));
         return sent.objectBytes();
@@ -108,26 +108,8 @@ public final class Packer {
 
     /** Whether the reader has all of that imprint's segment, with its digest. */
     public boolean isAsSealed(SegmentDigest imprint, Strides reader) {
-        UnsafeBuffer stride = object.stride();
-        hasher.reset();
-        for (long at = imprint.segment(); at < imprint.end(); at += stride.capacity()) {
-            if (reader.read(at, stride) != stride.capacity()) {
-                return false;
-            }
-            hasher.add(stride, stride.capacity());
-        }
-        return hasher.finish().equals(imprint.digest());
+return imprint.digest().equals(hasher.hash(reader, imprint.segment(), imprint.end(), object.stride()));
     }
 
-    private long lastTimeNs() {
-        Batch batch = new Batch();
-        for (int offset = 0; offset < object.stride().capacity(); offset += batch.length()) {
-            batch.wrap(object.stride(), offset);
-        }
-        return batch.timeNs();
-    }
 
-    private static UncheckedIOException failure(String message) {
-        return new UncheckedIOException(message, new IOException(message));
-    }
 }

@@ -1,8 +1,6 @@
 package io.kestrel.archive.cold;
 
 import io.kestrel.archive.SegmentDigest;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -143,8 +141,7 @@ public final class SealCheck {
     private void awaitPeers(long segment) {
         long nowNs = clock.nanoTime();
         if (askPeers.test(segment) && nowNs - proven.askedNs.computeIfAbsent(segment, _ -> nowNs) < PEERS_PATIENCE_NS) {
-            String message = "the peers are being asked for the seal of the segment at position " + segment;
-            throw new UncheckedIOException(message, new IOException(message));
+            throw Store.failure("the peers are being asked for the seal of the segment at position " + segment);
         }
     }
 }

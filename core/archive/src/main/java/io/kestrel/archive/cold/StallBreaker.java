@@ -1,7 +1,5 @@
 package io.kestrel.archive.cold;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -39,8 +37,7 @@ public final class StallBreaker implements Store {
     @Override
     public int get(String name, long offset, UnsafeBuffer into, int length) {
         if (isStalled()) {
-            String message = "the cold store " + location() + " has not answered for " + PATIENCE_SECONDS + " s";
-            throw new UncheckedIOException(message, new IOException(message));
+            throw Store.failure("the cold store " + location() + " has not answered for " + PATIENCE_SECONDS + " s");
         }
         return watch(() -> store.get(name, offset, into, length));
     }

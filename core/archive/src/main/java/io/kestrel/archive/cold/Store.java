@@ -1,25 +1,42 @@
 package io.kestrel.archive.cold;
 
+import java.io.IOException;
+import io.kestrel.log.Memory;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * One cluster's objects in a folder or a bucket. Every call may block for long, may come from any thread, and fails with
- * {@link java.io.UncheckedIOException}; one that failed may still take effect. Buffers come from {@link
- * io.kestrel.log.Memory#allocate}.
+ * {@link UncheckedIOException}; one that failed may still take effect. Buffers come from {@link
+ * Memory#allocate}.
  */
 public interface Store extends AutoCloseable {
     /** What {@link #get} returns for an object that is not there. */
     int MISSING = -1;
 
-    /** Creates or replaces an object, whole or not at all. It is durable when this returns. */
+    /** For a refusal that callers should take as they take an outage. */
+static UncheckedIOException failure(String message) {
+return new UncheckedIOException(message, new IOException(message));
+}
+
+/** Creates or replaces an object, whole or not at all. It is durable when this returns. */
     void put(String name, UnsafeBuffer from, int length);
 
     /** Reads into the start of the buffer. Returns how many bytes, which is fewer than asked only at the object's end. */
     int get(String name, long offset, UnsafeBuffer into, int length);
 
-    /** The first names in their natural order. */
+    /** Creates an object that says something just by being there. */
+default void putMark(String name, Memory memory) {
+put(name, memory.allocate(Long.BYTES), 1);
+}
+
+default boolean has(String name, Memory memory) {
+return get(name, 0, memory.allocate(Long.BYTES), 1) != MISSING;
+}
+
+/** The first names in their natural order. */
     default List<String> list(int limit) {
         return list("", limit);
     }

@@ -2,7 +2,6 @@ package io.kestrel.archive.cold;
 
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -41,7 +40,7 @@ public final class StoredEnd {
         long unfinished = Math.max(segmentsEnd, committed);
         this.end = tail.end() > unfinished ? tail.end() : segmentsEnd;
         if (geometry.segmentStart(end) > unfinished) {
-            throw failure("the cold tier lacks " + Index.name(geometry.segmentStart(end) - geometry.segmentBytes())
+            throw Store.failure("the cold tier lacks " + Index.name(geometry.segmentStart(end) - geometry.segmentBytes())
                     + " or its object; put that back, or" + " move the store's folder " + StoredTail.FOLDER
                     + " aside to give up the messages that follow it");
         }
@@ -60,7 +59,7 @@ public final class StoredEnd {
     public void requireNoStrandedPieces() {
         tail.endsBySegment().tailMap(Math.max(committed, cold.recordedExpiry())).forEach((segment, piecesEnd) -> {
             if (segment < segmentsEnd && cold.stored(segment) == null) {
-                throw failure(("the cold tier lacks %1$s or its object, and has that segment only up to offset %2$d, in"
+                throw Store.failure(("the cold tier lacks %1$s or its object, and has that segment only up to offset %2$d, in"
                                 + " the folder %3$s. To go on from its later segments would give up those messages, which a seal may cover."
                                 + " Put the segment back if any copy is left. Otherwise, to end the stream at that offset with no hole,"
                                 + " move aside the objects of all later segments, from %4$s on, and any in %3$s whose last number is above"
@@ -151,17 +150,14 @@ public final class StoredEnd {
     }
 
     private UncheckedIOException damageInTail(long stride) {
-        return failure("position " + stride + " is missing or damaged in the cold tier; put it"
+        return Store.failure("position " + stride + " is missing or damaged in the cold tier; put it"
                 + " back, or give up what follows by moving aside " + firstPieceFrom(stride)
                 + " and the objects after it");
     }
 
     private UncheckedIOException damageAt(long position) {
-        return failure("position " + position + " is damaged in the cold tier; put back or remove "
+        return Store.failure("position " + position + " is damaged in the cold tier; put back or remove "
                 + Index.name(geometry.segmentStart(position)) + ", and try again");
     }
 
-    private static UncheckedIOException failure(String message) {
-        return new UncheckedIOException(message, new IOException(message));
-    }
 }

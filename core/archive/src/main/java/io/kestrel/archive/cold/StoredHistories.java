@@ -119,11 +119,11 @@ public final class StoredHistories {
 
     /** Notes that an earlier history went on after that one had begun, so that its nodes need not wait for the operator after a reboot. */
     public void contest(long history) {
-        store.put(recordName(history) + CONTESTED, memory.allocate(Long.BYTES), 1);
+        store.putMark(recordName(history) + CONTESTED, memory);
     }
 
     public boolean isContested(long history) {
-        return store.get(recordName(history) + CONTESTED, 0, memory.allocate(Long.BYTES), 1) != Store.MISSING;
+        return store.has(recordName(history) + CONTESTED, memory);
     }
 
     /** The name of an object, from that segment on, that was written in a later history than that; or null. */

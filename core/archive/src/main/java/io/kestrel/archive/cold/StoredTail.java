@@ -8,8 +8,6 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.StreamId;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -190,8 +188,7 @@ public final class StoredTail {
         if (!read(piece, readBack, true)) {
             // A restore would take a damaged piece for a sign that messages are missing.
             store.delete(name);
-            String message = name + " did not read back from " + store.location() + " as it was written";
-            throw new UncheckedIOException(message, new IOException(message));
+            throw Store.failure(name + " did not read back from " + store.location() + " as it was written");
         }
         return piece;
     }

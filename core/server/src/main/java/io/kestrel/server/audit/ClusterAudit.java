@@ -1,5 +1,8 @@
 package io.kestrel.server.audit;
 
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdSource;
 import io.kestrel.archive.cold.HistoryStore;
@@ -12,28 +15,23 @@ import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.feed.Upstream;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
-import io.kestrel.server.integrity.ArchiveStatusClient;
 import io.kestrel.server.integrity.DiskRereads;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.Network;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Checks that every node of a running cluster and its cold tier hold the same, sealed stream. */
 public final class ClusterAudit implements AutoCloseable {
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long REREAD_PATIENCE_NS = TimeUnit.MINUTES.toNanos(2);
-    private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    
 
     /** Opens one store for an audit, which reads it in order up to that end. */
     @FunctionalInterface
@@ -45,13 +43,9 @@ public final class ClusterAudit implements AutoCloseable {
     private final Cluster cluster;
     private final Key key;
     private final ColdSources coldSources;
-    private final Network network;
-    private final ArchiveStatusClient asker;
-    private final Map<Integer, ArchiveStatus> answers = new TreeMap<>();
-    private final List<Upstream> upstreams = new ArrayList<>();
-    private final List<Network> networks = new ArrayList<>();
+    private final Inquiry inquiry;
+private final List<NodeCopy> nodeCopies = new ArrayList<>();
 
-    private long asked;
     /** From here on, what a node recycles during the audit is read through it until it expires, as the cold copy ends here. */
     private long coldEnd = Long.MAX_VALUE;
 
@@ -72,13 +66,7 @@ public final class ClusterAudit implements AutoCloseable {
         this.coldSources = coldSources;
         this.cluster = cluster;
         this.key = key.asClient();
-        this.network = newNetwork();
-        this.asker = new ArchiveStatusClient(host, network, cluster, key, account -> {
-            if (account.asked() == asked) {
-                answers.put(account.node(), account);
-            }
-        });
-        asker.includeStandbys();
+        this.inquiry = new Inquiry(host, cluster, key, PATIENCE_NS);
     }
 
     /**
@@ -97,9 +85,9 @@ public final class ClusterAudit implements AutoCloseable {
         if (store != null) {
             StoreIdentity identity = StoreIdentity.readFrom(store, host.memory());
             store.copies().forEach(copy -> requireNotGivenUp(copy, nodes));
-            long onDisks = nodes.stream().mapToLong(ArchiveStatus::oldest).max().orElseThrow();
-            long end = nodes.stream().mapToLong(ArchiveStatus::storedEnd).max().orElseThrow();
-            long latest = nodes.stream().mapToLong(ArchiveStatus::history).max().orElseThrow();
+            long onDisks = furthest(nodes, ArchiveStatus::oldest);
+            long end = furthest(nodes, ArchiveStatus::storedEnd);
+            long latest = furthest(nodes, ArchiveStatus::history);
             StoredHistories histories = new StoredHistories(store, geometry, host.memory());
             History history = Objects.requireNonNullElseGet(histories.find(latest), () -> historyOf(nodes));
             long owner = histories.owner(identity, history);
@@ -107,7 +95,7 @@ public final class ClusterAudit implements AutoCloseable {
             requireLogReaches(reader, Objects.requireNonNullElse(histories.find(owner), history), nodes);
             coldEnd = Math.max(end, onDisks);
             long tailEnd =
-                    nodes.stream().mapToLong(ArchiveStatus::tailEnd).max().orElseThrow();
+                    furthest(nodes, ArchiveStatus::tailEnd);
             List<Store> stores = reader.store().copies();
             for (Store each : stores) {
                 String name = "the cold tier" + (stores.size() > 1 ? " at " + each.location() : "");
@@ -126,17 +114,12 @@ public final class ClusterAudit implements AutoCloseable {
                                 tailEnd));
             }
         }
-        for (ArchiveStatus node : nodes) {
-            Network own = newNetwork();
-            List<Long> feed = List.of(cluster.feedAddress(node.node()));
-            upstreams.add(new Upstream(host, own, cluster.settings(), key, feed, false));
-            upstreams.getLast().keepTo(node.history());
-            copies.add(new NodeCopy(this, node, host, own, upstreams.getLast(), geometry.strideBytes()));
-        }
+        nodes.forEach(node -> nodeCopies.add(new NodeCopy(this, node, host, cluster, key)));
+copies.addAll(nodeCopies);
         // Each node answers this once it has read from its disk what its feed would supply from memory.
         accounts(DiskRereads.newTicket(host.random()));
         // The cold copy starts at the record of expiry itself.
-        long owedFrom = store == null ? expiredEnd() : Long.MAX_VALUE;
+        long owedFrom = store == null ? recordedExpiry(freshAccounts(-1)) : Long.MAX_VALUE;
         boolean areOffsets =
                 from == 0 && (kept == null || nodes.stream().anyMatch(node -> node.commit() >= kept.position()));
         return new Audit(geometry, host.memory(), copies, kept)
@@ -145,8 +128,8 @@ public final class ClusterAudit implements AutoCloseable {
 
     @Override
     public void close() {
-        upstreams.forEach(Upstream::close);
-        networks.forEach(Network::close);
+        nodeCopies.forEach(NodeCopy::close);
+inquiry.close();
     }
 
     /** Whether that node has let go of the stride since the audit began, and need not be waited for. */
@@ -162,71 +145,44 @@ public final class ClusterAudit implements AutoCloseable {
 
     ArchiveStatus account(int node, long segment) {
         accounts(segment);
-        return answers.get(node);
+        return inquiry.answers.get(node);
     }
 
     ArchiveStatus freshAccount(int node, long segment) {
         freshAccounts(segment);
-        return answers.get(node);
+        return inquiry.answers.get(node);
     }
 
     private List<ArchiveStatus> freshAccounts(long segment) {
-        answers.clear();
-        asker.forgetQueries();
+        inquiry.answers.clear();
+inquiry.archives.forgetQueries();
         return accounts(segment);
     }
 
     /** Every member's, in the order of their IDs, which may have gaps. They are asked anew unless the last question was the same. */
-    private List<ArchiveStatus> accounts(long segment) {
-        if (segment != asked) {
-            asked = segment;
-            answers.clear();
-        }
-        long startNs = host.clock().nanoTime();
-        for (long askDueNs = startNs; answers.size() < cluster.ids().size(); asker.poll()) {
-            long nowNs = host.clock().nanoTime();
-            if (nowNs - startNs > (DiskRereads.isTicket(segment) ? REREAD_PATIENCE_NS : PATIENCE_NS)) {
-                int silent = cluster.ids().stream()
-                        .filter(id -> !answers.containsKey(id))
-                        .findFirst()
-                        .orElseThrow();
-                throw new KestrelException("Node " + silent
-                        + (DiskRereads.isTicket(segment)
-                                ? " has not read its newest segments from its disk"
-                                : " does not answer")
-                        + ", so it cannot be verified; see `kestrel"
-                        + " status`, or check its folder with `kestrel verify --data`.");
-            }
-            if (nowNs >= askDueNs) {
-                askDueNs = nowNs + ASK_GAP_NS;
-                asker.ask(segment, -1);
-            }
-            network.await(askDueNs - nowNs);
-        }
-        return List.copyOf(answers.values());
-    }
+private List<ArchiveStatus> accounts(long segment) {
+boolean isReread = DiskRereads.isTicket(segment);
+Supplier<Optional<Integer>> silent = () -> cluster.ids().stream()
+.filter(id -> !inquiry.answers.containsKey(id) || inquiry.answers.get(id).asked() != segment).findFirst();
+inquiry.await(() -> silent.get().isEmpty(), () -> inquiry.archives.ask(segment, -1), isReread ? REREAD_PATIENCE_NS : PATIENCE_NS);
+silent.get().ifPresent(id -> {
+throw new KestrelException("Node " + id + (isReread ? " has not read its newest segments from its disk" : " does not answer")
++ ", so it cannot be verified; see `kestrel status`, or check its folder with `kestrel verify --data`.");
+});
+return List.copyOf(inquiry.answers.values());
+}
 
-    /** An account has only the history's ID. A feed sends the whole table, once it has a leader. */
-    private History historyOf(List<ArchiveStatus> nodes) {
-        long id = nodes.stream().mapToLong(ArchiveStatus::history).max().orElseThrow();
-        Network own = newNetwork();
-        List<Long> feeds =
-                nodes.stream().map(node -> cluster.feedAddress(node.node())).toList();
-        Upstream upstream = new Upstream(host, own, cluster.settings(), key, feeds, false);
-        upstreams.add(upstream);
-        upstream.seek(From.LIVE, host.clock().nanoTime());
-        for (long startNs = host.clock().nanoTime();
-                HistorySearch.advance(upstream, id, host.clock().nanoTime()) < id;
-                own.await(ASK_GAP_NS)) {
-            long nowNs = host.clock().nanoTime();
-            if (nowNs - startNs > PATIENCE_NS) {
-                throw new KestrelException(
-                        "No node with a leader says where that position is; see `kestrel status`, or leave out --from.");
-            }
-            upstream.poll(0, nowNs);
-        }
-        return upstream.latestHistory();
-    }
+private History historyOf(List<ArchiveStatus> nodes) {
+History history = inquiry.history(furthest(nodes, ArchiveStatus::history));
+if (history == null) {
+throw new KestrelException("No node with a leader says where that position is; see `kestrel status`, or leave out --from.");
+}
+return history;
+}
+
+private static long furthest(List<ArchiveStatus> nodes, ToLongFunction<ArchiveStatus> field) {
+return nodes.stream().mapToLong(field).max().orElseThrow();
+}
 
     /** It takes both a node's record and an order or this host's clock, as a record is one node's word. */
     private boolean hasExpired(Index index) {
@@ -238,9 +194,6 @@ public final class ClusterAudit implements AutoCloseable {
                         && (looksOld || node.expiryOrder().end() >= end));
     }
 
-    private long expiredEnd() {
-        return recordedExpiry(freshAccounts(-1));
-    }
 
     /** What a member keeps, and has yet to upload, has not expired, though others have let it go. */
     private long owedByStoreFrom() {
@@ -276,10 +229,10 @@ public final class ClusterAudit implements AutoCloseable {
 
     /** This machine's cluster file or mount may still lead to the store that a move has left behind. */
     private void requireNotGivenUp(Store store, List<ArchiveStatus> nodes) {
-        StoreIdentity identity = StoreIdentity.readFrom(store, host.memory().allocate(StoreIdentity.BYTES));
+        StoreIdentity identity = StoreIdentity.readFrom(store, host.memory());
         long generation = identity == null ? 0 : identity.generation();
         long present =
-                nodes.stream().mapToLong(ArchiveStatus::storeGeneration).max().orElseThrow();
+                furthest(nodes, ArchiveStatus::storeGeneration);
         if (present > Math.max(generation, StoreIdentity.FIRST_GENERATION)) {
             throw new KestrelException("The cold store " + store.location()
                     + " lacks the identity of the last `kestrel claim-store`, so it is not the one that the nodes use;"
@@ -289,7 +242,7 @@ public final class ClusterAudit implements AutoCloseable {
 
     /** The nodes are asked again after the store, as it may have been given more meanwhile. */
     private void requireLogReaches(ColdReader reader, History stored, List<ArchiveStatus> nodes) {
-        long commit = nodes.stream().mapToLong(ArchiveStatus::commit).max().orElseThrow();
+        long commit = furthest(nodes, ArchiveStatus::commit);
         if (nodes.stream().anyMatch(node -> node.history() < stored.id())) {
             throw new Finding(stored.start(), "the cold tier holds a later history than a node's");
         }
@@ -303,8 +256,4 @@ public final class ClusterAudit implements AutoCloseable {
         }
     }
 
-    private Network newNetwork() {
-        networks.add(host.networks().get());
-        return networks.getLast();
-    }
 }

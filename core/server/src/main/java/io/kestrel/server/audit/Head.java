@@ -19,15 +19,8 @@ public record Head(long position, Hash hash) {
      */
     public static Hash hashAt(long offset, Hash previous, Geometry geometry, UnsafeBuffer stride, Strides strides) {
         long segment = geometry.segmentStart(offset);
-        Hasher hasher = new Hasher();
-        for (long at = segment; at < offset; at += stride.capacity()) {
-            int bytes = (int) Math.min(stride.capacity(), offset - at);
-            if (strides.read(at, stride) < bytes) {
-                return null;
-            }
-            hasher.add(stride, bytes);
-        }
-        return offset == segment ? previous : new SegmentDigest(segment, offset, previous, hasher.finish()).head();
+        Hash digest = new Hasher().hash(strides, segment, offset, stride);
+return digest == null ? null : offset == segment ? previous : new SegmentDigest(segment, offset, previous, digest).head();
     }
 
     /** Reads what {@link #toString} writes. */

@@ -1,5 +1,8 @@
 package io.kestrel.server.audit;
 
+import io.kestrel.client.Cluster;
+import io.kestrel.transport.Key;
+import java.util.List;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.log.Ring;
@@ -14,7 +17,7 @@ final class NodeCopy implements Copy {
     private static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(1500);
     private static final long NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final ClusterAudit cluster;
+    private final ClusterAudit audit;
     /** What it said when the audit began. */
     private final ArchiveStatus atStart;
 
@@ -27,20 +30,20 @@ final class NodeCopy implements Copy {
     /** The lowest stride that the node has said it found damaged since the audit began. */
     private long damaged = Long.MAX_VALUE;
 
-    NodeCopy(
-            ClusterAudit cluster,
-            ArchiveStatus atStart,
-            Host host,
-            Network network,
-            Upstream upstream,
-            int strideBytes) {
-        this.cluster = cluster;
-        this.atStart = atStart;
-        this.host = host;
-        this.network = network;
-        this.upstream = upstream;
-        this.ring = new Ring(host.memory().allocate(strideBytes));
-    }
+NodeCopy(ClusterAudit audit, ArchiveStatus atStart, Host host, Cluster cluster, Key key) {
+this.audit = audit;
+this.atStart = atStart;
+this.host = host;
+this.network = host.networks().get();
+this.upstream = new Upstream(host, network, cluster.settings(), key, List.of(cluster.feedAddress(atStart.node())), false);
+upstream.keepTo(atStart.history());
+this.ring = new Ring(host.memory().allocate(cluster.settings().geometry().strideBytes()));
+}
+
+void close() {
+upstream.close();
+network.close();
+}
 
     @Override
     public String name() {
@@ -59,14 +62,14 @@ final class NodeCopy implements Copy {
 
     @Override
     public SegmentDigest imprint(long segment) {
-        SegmentDigest imprint = cluster.account(atStart.node(), segment).imprint();
+        SegmentDigest imprint = audit.account(atStart.node(), segment).imprint();
         return imprint != null && imprint.segment() == segment ? imprint : null;
     }
 
     /** A node serves nothing that fails its checksums, so damage shows as a stride that does not come. */
     @Override
     public int read(long stride, UnsafeBuffer into) {
-        if (cluster.isExcused(atStart.node(), stride)) {
+        if (audit.isExcused(atStart.node(), stride)) {
             return 0;
         }
         long wanted = Math.min(stride + into.capacity(), atStart.commit());
@@ -75,8 +78,8 @@ final class NodeCopy implements Copy {
         }
         // It, or this process, may only have been paused. So it is given a second wait once it has answered.
         if (!receive(wanted)) {
-            cluster.freshAccount(atStart.node(), cluster.segmentOf(stride));
-            if (!cluster.isExcused(atStart.node(), stride)) {
+            audit.freshAccount(atStart.node(), audit.segmentOf(stride));
+            if (!audit.isExcused(atStart.node(), stride)) {
                 receive(wanted);
             }
         }
@@ -87,23 +90,23 @@ final class NodeCopy implements Copy {
 
     @Override
     public void requireUnmended(long segment) {
-        ArchiveStatus now = cluster.freshAccount(atStart.node(), segment);
+        ArchiveStatus now = audit.freshAccount(atStart.node(), segment);
         if (now.damageCount() > atStart.damageCount() && now.lastDamaged() >= atStart.oldest()) {
             damaged = Math.min(damaged, now.lastDamaged());
         }
         // The node reads ahead. What it finds there waits for its turn, as something earlier may be wrong in another
         // copy.
-        if (damaged != Long.MAX_VALUE && cluster.segmentOf(Math.min(damaged, end() - 1)) <= segment) {
+        if (damaged != Long.MAX_VALUE && audit.segmentOf(Math.min(damaged, end() - 1)) <= segment) {
             // A node names a forged segment by its first stride.
             String orForged =
-                    damaged == cluster.segmentOf(damaged) ? " or the segment not the one that was sealed," : "";
+                    damaged == audit.segmentOf(damaged) ? " or the segment not the one that was sealed," : "";
             throw new Finding(damaged, name() + " found the stride damaged," + orForged + " and is repairing it");
         }
     }
 
     @Override
     public boolean hasLetGo(long segment) {
-        return cluster.freshAccount(atStart.node(), segment).oldest() > segment;
+        return audit.freshAccount(atStart.node(), segment).oldest() > segment;
     }
 
     private boolean receive(long wanted) {

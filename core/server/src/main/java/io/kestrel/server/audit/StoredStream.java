@@ -8,7 +8,6 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -59,9 +58,7 @@ public record StoredStream(
 
     /** The full segments in that range whose index or object is missing. */
     public List<Long> missingSegments(long from, long to) {
-        return LongStream.iterate(
-                        from, at -> at < Math.min(to, geometry.segmentStart(end)), at -> at + geometry.segmentBytes())
-                .filter(at -> segments.stored(at) == null)
+        return geometry.segments(from, Math.min(to, geometry.segmentStart(end))).filter(at -> segments.stored(at) == null)
                 .boxed()
                 .toList();
     }

@@ -1,5 +1,8 @@
 package io.kestrel.server.backup;
 
+import io.kestrel.server.audit.Inquiry;
+import java.util.function.IntPredicate;
+import io.kestrel.consensus.Membership;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.client.Cluster;
@@ -14,29 +17,18 @@ import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.server.audit.Head;
-import io.kestrel.server.audit.HistorySearch;
-import io.kestrel.server.integrity.ArchiveStatusClient;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.Network;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Reads a running cluster's log and seals for a tool. It reads as any subscriber does, so the nodes serve it only with what the live
- * stream leaves, and it moves to another node if one fails. Its methods block, and it belongs to one thread.
+ * Reads a running cluster's log and seals for a tool. It moves to another node if one fails. Its methods block, and it belongs to one thread.
  */
 final class ClusterReader implements AutoCloseable {
-    private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    
 
     /** So that the nodes go on sending while the caller works on a stride. */
     private static final int STRIDES_AHEAD = 8;
@@ -55,19 +47,17 @@ final class ClusterReader implements AutoCloseable {
     private final Cluster cluster;
     private final Geometry geometry;
     private final Key key;
-    private final long timeoutNs;
-    private final Network network;
-    private final ArchiveStatusClient archives;
-    private final Upstream upstream;
+    private final Inquiry nodes;
+private final Upstream upstream;
     private final Ring ring;
     private final UnsafeBuffer scratch;
-    private final Map<Integer, ArchiveStatus> answers = new TreeMap<>();
+    
 
     private Cut cut;
     /** The stride that the present flow supplies next, or -1. */
     private long nextStride = -1;
 
-    private long readLimit;
+    
 
     /** @param timeoutNs how long any step may make no progress */
     ClusterReader(Host host, Cluster cluster, Key key, long timeoutNs) {
@@ -78,18 +68,8 @@ final class ClusterReader implements AutoCloseable {
         this.cluster = cluster;
         this.geometry = cluster.settings().geometry();
         this.key = key;
-        this.timeoutNs = timeoutNs;
-        this.network = host.networks().get();
-        this.archives =
-                new ArchiveStatusClient(host, network, cluster, key, status -> answers.put(status.node(), status));
-        archives.includeStandbys();
-        // No commit waits for a standby, so those are asked first.
-        List<Long> feeds = Stream.of(
-                        cluster.memberList().standbyIds(), cluster.memberList().voterIds())
-                .flatMap(List::stream)
-                .map(cluster::feedAddress)
-                .toList();
-        this.upstream = new Upstream(host, network, cluster.settings(), key.asClient(), feeds, false);
+        this.nodes = new Inquiry(host, cluster, key, timeoutNs);
+this.upstream = nodes.upstream;
         this.ring = new Ring(host.memory().allocate(STRIDES_AHEAD * geometry.strideBytes()));
         this.scratch = host.memory().allocate(geometry.strideBytes());
     }
@@ -97,9 +77,9 @@ final class ClusterReader implements AutoCloseable {
     /** Asks a leader, which a majority confirms, how far the stream is committed. From then on it {@linkplain #keepTo keeps to} that. */
     Cut cut() {
         NodeState leader;
-        try (StatusClient status = new StatusClient(host, network, cluster, key)) {
+        try (StatusClient status = new StatusClient(host, nodes.network, cluster, key)) {
             require(
-                    await(() -> status.confirmedLeader().isPresent() || status.isKeyRevoked(), status::poll),
+                    nodes.await(() -> status.confirmedLeader().isPresent() || status.isKeyRevoked(), status::poll),
                     "No leader answered");
             leader = status.confirmedLeader().orElseThrow(() -> new KestrelException(StatusClient.REVOKED_MESSAGE));
         }
@@ -107,10 +87,8 @@ final class ClusterReader implements AutoCloseable {
         upstream.keepTo(leader.history());
         Place _ = seek(From.LIVE);
         upstream.diagnosis().requireSameSegments();
-        require(
-                await(() -> HistorySearch.advance(upstream, leader.history(), nowNs()) == leader.history(), () -> {}),
-                "No node supplies the stream");
-        History history = upstream.latestHistory();
+        History history = nodes.history(leader.history());
+require(history != null, "No node supplies the stream");
         cut = new Cut(leader.streamId(), history, history.offsetOf(leader.commit()));
         return cut;
     }
@@ -129,7 +107,7 @@ final class ClusterReader implements AutoCloseable {
 
     /** The seal of a full segment, from a voter or standby that knows a majority to have the same. */
     SegmentDigest seal(long segment) {
-        return ask(node -> hasSeal(node, segment), () -> archives.ask(segment, -1, cut.streamId()))
+        return ask(node -> hasSeal(node, segment), segment)
                 .orElseThrow(() -> failure("No node has a majority's seal of the segment at position " + segment
                         + " (if that is lost for good, `backup --start` can leave it out)"))
                 .imprint();
@@ -137,18 +115,11 @@ final class ClusterReader implements AutoCloseable {
 
     /** As {@link #seal}, but empty as soon as a majority has answered without it. */
     Optional<SegmentDigest> findSeal(long segment) {
-        BooleanSupplier hasMajorityAnswered = () -> 2
-                        * answers.values().stream()
-                                .filter(node -> isVoter(node) && node.asked() == segment)
-                                .count()
-                > cluster.memberList().voterIds().size();
-        require(
-                ask(
-                                node -> hasSeal(node, segment) || hasMajorityAnswered.getAsBoolean(),
-                                () -> archives.ask(segment, -1, cut.streamId()))
-                        .isPresent(),
-                "No majority answered");
-        return answers.values().stream()
+        Membership members = new Membership(cluster.memberList());
+IntPredicate hasAnswered = slot -> nodes.answers.values().stream().anyMatch(node -> node.slot() == slot && node.asked() == segment);
+Optional<ArchiveStatus> any = ask(node -> hasSeal(node, segment) || members.hasMajorityThat(hasAnswered), segment);
+require(any.isPresent(), "No majority answered");
+        return nodes.answers.values().stream()
                 .filter(node -> hasSeal(node, segment))
                 .findFirst()
                 .map(ArchiveStatus::imprint);
@@ -171,19 +142,15 @@ final class ClusterReader implements AutoCloseable {
     int read(long stride, UnsafeBuffer into) {
         int bytes = (int) Math.min(geometry.strideBytes(), cut.end() - stride);
         if (stride != nextStride) {
-            upstream.follow(ring, stride, nowNs());
+            upstream.follow(ring, stride, nodes.nowNs());
         }
         nextStride = stride + bytes;
         long segmentEnd = geometry.segmentStart(stride) + geometry.segmentBytes();
-        readLimit = Math.min(stride + ring.capacity(), Math.min(segmentEnd, cut.end()));
+        long limit = Math.min(stride + ring.capacity(), Math.min(segmentEnd, cut.end()));
         for (int attempt = 0; attempt < cluster.ids().size(); attempt++) {
-            await(
-                    () -> upstream.received() >= nextStride
-                            || upstream.diagnosis().expiredBefore() >= 0
-                            || upstream.diagnosis().isMissing(),
-                    () -> {});
-            upstream.diagnosis().requireSameStrides();
-            if (upstream.received() < nextStride) {
+            boolean hasCome = nodes.receive(nextStride, limit);
+upstream.diagnosis().requireSameStrides();
+if (!hasCome) {
                 break;
             }
             ring.get(stride, into, 0, bytes);
@@ -192,7 +159,7 @@ final class ClusterReader implements AutoCloseable {
             if (chain.extendThrough(into, 0, bytes)) {
                 return bytes;
             }
-            upstream.distrust(stride, nowNs());
+            upstream.distrust(stride, nodes.nowNs());
         }
         nextStride = -1;
         throw upstream.diagnosis().expiredBefore() >= 0
@@ -204,26 +171,25 @@ final class ClusterReader implements AutoCloseable {
 
     /** Whether the nodes have a cold tier, whatever this tool's cluster file says. */
     boolean hasColdTier() {
-        ArchiveStatus any = ask(this::isVoter, () -> archives.ask(-1, -1, cut.streamId()))
+        ArchiveStatus any = ask(this::isVoter, -1)
                 .orElseThrow(() -> failure("No node answered"));
         return cluster.settings().cold().exists() || any.storeGeneration() > 0;
     }
 
     /** Has the nodes upload all of the cut now. Returns whether one of them saw it in every cold store, after this call began and in time. */
     boolean awaitColdTier() {
-        long beganNs = nowNs();
+        long beganNs = nodes.nowNs();
         return ask(
                         node -> isVoter(node)
                                 && node.confirmation().end() >= cut.end()
-                                && node.confirmation().ageNs() <= nowNs() - beganNs,
-                        () -> archives.askToStore(cut.streamId(), cut.history().id(), cut.end()))
+                                && node.confirmation().ageNs() <= nodes.nowNs() - beganNs,
+                        () -> nodes.archives.askToStore(cut.streamId(), cut.history().id(), cut.end()))
                 .isPresent();
     }
 
     @Override
     public void close() {
-        upstream.close();
-        network.close();
+        nodes.close();
     }
 
     private boolean isVoter(ArchiveStatus node) {
@@ -239,9 +205,7 @@ final class ClusterReader implements AutoCloseable {
 
     private Place seek(From from) {
         nextStride = -1;
-        upstream.seek(from, nowNs());
-        await(() -> upstream.place() != null, () -> {});
-        Place place = upstream.place();
+        Place place = nodes.seek(from);
         if (place != null && place.result() == Place.Result.MISSING) {
             throw missing("The start of the stream");
         }
@@ -249,29 +213,19 @@ final class ClusterReader implements AutoCloseable {
         return place;
     }
 
-    /** The first fresh answer, from a node of the cut's history, that passes the test. */
+    private Optional<ArchiveStatus> ask(Predicate<ArchiveStatus> test, long segment) {
+return ask(test, () -> nodes.archives.ask(segment, -1, cut.streamId()));
+}
+
+/** The first fresh answer, from a node of the cut's history, that passes the test. */
     private Optional<ArchiveStatus> ask(Predicate<ArchiveStatus> test, Runnable question) {
         Predicate<ArchiveStatus> counts =
                 test.and(node -> node.history() == cut.history().id());
-        answers.clear();
-        await(() -> answers.values().stream().anyMatch(counts), question);
-        return answers.values().stream().filter(counts).findFirst();
+        nodes.answers.clear();
+        nodes.await(() -> nodes.answers.values().stream().anyMatch(counts), question);
+        return nodes.answers.values().stream().filter(counts).findFirst();
     }
 
-    private boolean await(BooleanSupplier condition, Runnable question) {
-        long startNs = nowNs();
-        for (long askDueNs = startNs; !condition.getAsBoolean() && nowNs() - startNs < timeoutNs; ) {
-            if (nowNs() >= askDueNs) {
-                askDueNs = nowNs() + ASK_GAP_NS;
-                question.run();
-            }
-            archives.poll();
-            if (upstream.poll(readLimit, nowNs()) == 0 && !condition.getAsBoolean()) {
-                network.await(NAP_NS);
-            }
-        }
-        return condition.getAsBoolean();
-    }
 
     private static void require(boolean condition, String whatFailed) {
         if (!condition) {
@@ -290,7 +244,4 @@ final class ClusterReader implements AutoCloseable {
                 + " back up what follows it to a new folder, with --start.");
     }
 
-    private long nowNs() {
-        return host.clock().nanoTime();
-    }
 }

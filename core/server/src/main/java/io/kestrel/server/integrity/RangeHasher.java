@@ -53,10 +53,7 @@ final class RangeHasher {
         if (end <= from) {
             return null;
         }
-        Batch last = new Batch().wrap(bytes, 0);
-        while (last.end() <= from) {
-            last.wrap(bytes, (int) (last.end() - stride));
-        }
+        Batch last = new Batch().wrapHolding(bytes, from);
         int firstEpoch = last.epoch();
         while (last.end() < end) {
             Batch next = new Batch().wrap(bytes, (int) (last.end() - stride));

@@ -1,7 +1,7 @@
 package io.kestrel.server.ownership;
 
+import io.kestrel.archive.cold.Store;
 import io.kestrel.server.runtime.NodeContext;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -40,9 +40,8 @@ final class DistinctStores {
         marks = readMarks();
         int repeated = firstRepeated(marks);
         if (repeated >= 0) {
-            String message = "the cold store " + stores.get(repeated).location() + " has the same object named " + NAME
-                    + " as an earlier one, so the two may be one place; check their mounts, and that the voters can write to both";
-            throw new UncheckedIOException(message, new IOException(message));
+            throw Store.failure("the cold store " + stores.get(repeated).location() + " has the same object named " + NAME
+                    + " as an earlier one, so the two may be one place; check their mounts, and that the voters can write to both");
         }
         if (!marks.contains(NO_MARK)) {
             distinctMarks = marks;

@@ -11,7 +11,6 @@ import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.runtime.NodeContext;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Queue;
@@ -352,7 +351,6 @@ final class GuardedStore implements Store {
 
     private UncheckedIOException refusal(String why) {
         passedLastCheck = false;
-        String message = "the cold store " + store.location() + " " + why;
-        return new UncheckedIOException(message, new IOException(message));
+        return Store.failure("the cold store " + store.location() + " " + why);
     }
 }

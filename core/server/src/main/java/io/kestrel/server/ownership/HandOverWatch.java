@@ -45,7 +45,7 @@ public final class HandOverWatch {
             report("The cold store has not been handed to history " + own
                     + ", so nothing from before the loss is deleted or"
                     + " repaired there; unless this is a drill on the real store, run `kestrel claim-store`");
-        } else if (StoreClaims.isLeft(guard.store(), node.host().memory())) {
+        } else if (guard.store().has(StoreClaims.LEFT, node.host().memory())) {
             report("The cold store is marked as left, so no loss could be accepted on it; finish the move, and run"
                     + " `kestrel claim-store`");
         } else {

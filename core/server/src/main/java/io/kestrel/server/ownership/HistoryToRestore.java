@@ -9,8 +9,6 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.server.runtime.NodeContext;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.NavigableSet;
 
 /**
@@ -31,7 +29,7 @@ public final class HistoryToRestore {
     /** For a store whose identity the caller has checked. That may be null. */
     public HistoryToRestore(Store cold, StoreIdentity identity, Geometry geometry, Memory memory) {
         for (Store store : cold.copies()) {
-            if (StoreClaims.isLeft(store, memory)) {
+            if (store.has(StoreClaims.LEFT, memory)) {
                 throw new KestrelException(
                         "The cold store " + store.location() + " was marked by `kestrel leave-store`,"
                                 + " so another may hold more of the stream; mount or name that one, and only if there is none, run"
@@ -84,9 +82,8 @@ public final class HistoryToRestore {
     private History ownerOfFormat1(History own, boolean trustsBareRecord) {
         HistoryObject found = histories.readFormat1(own);
         if (found.state() == HistoryObject.State.DAMAGED) {
-            String message = "the cold tier's object named " + StoredHistories.FORMAT_1_RECORD
-                    + " is damaged; put back a sound copy, or move it aside";
-            throw new UncheckedIOException(message, new IOException(message));
+            throw Store.failure("the cold tier's object named " + StoredHistories.FORMAT_1_RECORD
+                    + " is damaged; put back a sound copy, or move it aside");
         }
         if (found.history() == null || found.history().id() <= own.id()) {
             return own;

@@ -7,7 +7,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Finds the entries of a list of stores that lead to the same place as an earlier entry: through a link, a second mount, or another
@@ -24,11 +23,10 @@ final class StoreAliases {
         for (int first = 0; first < stores.size() - 1; first++) {
             Store marked = stores.get(first);
             String name = PREFIX + HexFormat.of().toHexDigits(host.random().nextLong());
-            UnsafeBuffer buffer = host.memory().allocate(Long.BYTES);
-            marked.put(name, buffer, 1);
+            marked.putMark(name, host.memory());
             try {
                 for (int later = first + 1; later < stores.size(); later++) {
-                    if (stores.get(later).get(name, 0, buffer, 1) != Store.MISSING) {
+                    if (stores.get(later).has(name, host.memory())) {
                         objections.putIfAbsent(
                                 later,
                                 "is the same place as " + marked.location()

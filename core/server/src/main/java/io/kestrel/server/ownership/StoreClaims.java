@@ -8,7 +8,6 @@ import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;
-import io.kestrel.log.Memory;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
 import java.util.Comparator;
@@ -44,9 +43,6 @@ public final class StoreClaims {
         public static final Heir NONE = new Heir(0, false);
     }
 
-    static boolean isLeft(Store store, Memory memory) {
-        return store.get(LEFT, 0, memory.allocate(Long.BYTES), 1) != Store.MISSING;
-    }
 
     /**
      * Before {@code format}: throws if a store belongs to a stream already.
@@ -96,7 +92,7 @@ public final class StoreClaims {
                 throw new KestrelException("The cold store " + store.location()
                         + " has nothing of this cluster's; mount it or correct its name.");
             }
-            store.put(LEFT, host.memory().allocate(Long.BYTES), 1);
+            store.putMark(LEFT, host.memory());
         }
     }
 
@@ -131,7 +127,7 @@ public final class StoreClaims {
             // A store that comes back to the list may have the present generation, and yet have missed segments.
             boolean mayBeAdded = mayBeEmpty && stores.size() > 1;
             if (mayBeAdded || !holdsMessages(store) || ownIdentityIn(store).generation() < claim.generation()) {
-                store.put(UNFILLED, host.memory().allocate(Long.BYTES), 1);
+                store.putMark(UNFILLED, host.memory());
             }
             claim.writeTo(store, host.memory());
             store.delete(LEFT);

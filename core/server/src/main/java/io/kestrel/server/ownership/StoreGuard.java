@@ -12,8 +12,6 @@ import io.kestrel.log.History;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.runtime.NodeContext;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -295,9 +293,7 @@ public final class StoreGuard {
                 && !isCleared
                 && !name.startsWith(StoreInUseCheck.NAME)
                 && !name.equals(StoredHistories.recordName(history().id()))) {
-            String message =
-                    "this node only reads the cold store until it knows that no other copy of the cluster uses it";
-            throw new UncheckedIOException(message, new IOException(message));
+            throw Store.failure("this node only reads the cold store until it knows that no other copy of the cluster uses it");
         }
     }
 

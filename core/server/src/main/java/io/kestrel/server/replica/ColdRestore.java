@@ -84,7 +84,7 @@ final class ColdRestore {
                         ahead,
                         ahead.equals(LogEnd.EMPTY) ? findHoles(cold) : Set.of());
             }
-            cold.requireSignatures(ColdAccess.signers(node.key(), replicatedState::streamId));
+            cold.stored.requireSignatures(ColdAccess.signers(node.key(), replicatedState::streamId), node.host().memory());
         }
         markStoresThatAreBehind(cold);
         boolean hasIt = cold.end() == 0
@@ -100,7 +100,7 @@ final class ColdRestore {
                         new LogEnd(cold.epochBefore(cold.end()), cold.end()),
                         Set.of());
             }
-            cold.requireNoStrandedPieces();
+            cold.stored.requireNoStrandedPieces();
             copy(cold);
         }
         Set<Long> holes = findHoles(cold);
@@ -193,7 +193,7 @@ final class ColdRestore {
     private void markStoresThatAreBehind(ColdImport cold) {
         cold.storesThatAreBehind()
                 .forEach(behind ->
-                        behind.put(StoreClaims.UNFILLED, node.host().memory().allocate(Long.BYTES), 1));
+                        behind.putMark(StoreClaims.UNFILLED, node.host().memory()));
     }
 
     private static void requireNothingOnlyOnDisk(ColdImport cold) {

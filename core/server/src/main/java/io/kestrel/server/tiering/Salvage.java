@@ -8,7 +8,6 @@ import io.kestrel.log.History;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -38,8 +37,7 @@ final class Salvage {
      */
     Strides complete(long segment, long committedEnd, Strides file, UnsafeBuffer buffer) {
         int strideBytes = buffer.capacity();
-        List<Long> all = LongStream.iterate(segment, at -> at < segment + job.segmentBytes, at -> at + strideBytes)
-                .boxed()
+        List<Long> all = job.node.geometry().stridesOf(segment).boxed()
                 .toList();
         List<Long> readable =
                 all.stream().filter(at -> file.read(at, buffer) == strideBytes).toList();

@@ -132,11 +132,8 @@ public final class StoredRanges {
                     return null;
                 }
             }
-            Batch first = new Batch().wrap(bytes, 0);
-            while (first.end() <= from) {
-                first.wrap(bytes, (int) (first.end() - stride));
-            }
-            return new Digest(end, hasher.hash(bytes, (int) (from - stride), (int) (end - from)), first.epoch());
+            int firstEpoch = new Batch().wrapHolding(bytes, from).epoch();
+return new Digest(end, hasher.hash(bytes, (int) (from - stride), (int) (end - from)), firstEpoch);
         }
     }
 }

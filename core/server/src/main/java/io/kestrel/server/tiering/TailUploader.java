@@ -13,7 +13,6 @@ import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.log.History;
 import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.transport.Network;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
@@ -123,7 +122,7 @@ final class TailUploader extends ColdJob {
         long lastRecycled = oldestAtStart - segmentBytes;
         if (lastRecycled >= Math.max(0, parts.keptFrom())
                 && !StoreSurvey.listsAll(store, lastRecycled, oldestAtStart, segmentBytes)) {
-            store.put(StoreClaims.UNFILLED, node.host().memory().allocate(Long.BYTES), 1);
+            store.putMark(StoreClaims.UNFILLED, node.host().memory());
         }
         owesCheckForGap = false;
     }
@@ -134,7 +133,7 @@ final class TailUploader extends ColdJob {
         list(history, false);
         long found = new StoredEnd(own, tail, node.geometry(), lastWhole).end();
         if (found < end) {
-            throw failure(store.location() + " was given the stream up to position " + end
+            throw Store.failure(store.location() + " was given the stream up to position " + end
                     + ", but lists it only up to " + found + ", where a restore would end");
         }
     }
@@ -227,7 +226,7 @@ final class TailUploader extends ColdJob {
         if (index != null && !own.isSigned(index)) {
             SegmentDigest seal = ownSeal(segment);
             if (seal == null) {
-                throw failure("this node has yet to learn the seal of the segment at position " + segment);
+                throw Store.failure("this node has yet to learn the seal of the segment at position " + segment);
             }
             tail.vouchFor(seal);
         }
@@ -242,7 +241,7 @@ final class TailUploader extends ColdJob {
             return;
         }
         if (disk.read(stride, ours) < end - stride || !history.equals(guard.history())) {
-            throw failure("position " + stride + " cannot be read on this node");
+            throw Store.failure("position " + stride + " cannot be read on this node");
         }
         for (StoredTail.Piece piece : present) {
             boolean isEqual =
@@ -261,14 +260,11 @@ final class TailUploader extends ColdJob {
     private boolean compare(StoredTail.Piece piece, int bytes) {
         boolean isSound = tail.read(piece, theirs);
         if (isSound && !new UnsafeBuffer(ours, 0, bytes).equals(new UnsafeBuffer(theirs, 0, bytes))) {
-            throw failure(piece.name()
+            throw Store.failure(piece.name()
                     + " holds other messages than this node's log, as when old copies of the disks have gone on;"
                     + " keep that folder of " + store.location() + " aside");
         }
         return isSound;
     }
 
-    private static UncheckedIOException failure(String message) {
-        return new UncheckedIOException(message, new IOException(message));
-    }
 }
