@@ -1,20 +1,15 @@
 package io.kestrel.server;
 
-import io.kestrel.archive.DigestVerifier;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.DiskWriter;
-import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Retention;
-import io.kestrel.archive.SegmentPreallocator;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.SmallFiles;
-import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.TailCopy;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
-import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.ReplicatedState;
@@ -30,15 +25,12 @@ import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.dedup.LookupWorker;
 import io.kestrel.server.dedup.RetryLookups;
 import io.kestrel.server.disk.DiskScheduler;
-import io.kestrel.server.disk.ReadClass;
 import io.kestrel.server.feed.Feed;
 import io.kestrel.server.feed.FeedGroup;
 import io.kestrel.server.freshness.CommitDater;
 import io.kestrel.server.ingress.Lane;
 import io.kestrel.server.ingress.LaneDirectory;
 import io.kestrel.server.ingress.SequencerPipe;
-import io.kestrel.server.integrity.Backfill;
-import io.kestrel.server.integrity.Scrubber;
 import io.kestrel.server.integrity.SegmentProver;
 import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.ownership.StoreRecord;
@@ -57,9 +49,7 @@ import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.replica.TailCopyWorker;
 import io.kestrel.server.replication.ConsensusWorker;
 import io.kestrel.server.replication.Replicator;
-import io.kestrel.server.retention.ExpiryDelay;
 import io.kestrel.server.retention.PeerArchives;
-import io.kestrel.server.retention.RetentionGrace;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.Resources;
 import io.kestrel.server.sequencer.ShutOutReporter;
@@ -77,7 +67,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -347,7 +336,9 @@ public final class Node implements AutoCloseable {
         resources.add(lookups::close);
         workers.add(lookups);
         archive.setSeqFinder(lookups::findForReader);
-        Retention retention = addHousekeeping(node, disk, storage, writer, archives);
+        Housekeeping housekeeping = new Housekeeping(node, resources, storage, writer, archives, archiveServices);
+Retention retention = housekeeping.retention;
+workers.add(housekeeping);
         workers.addAll(archiveServices.workers(writer, retention));
         SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage);
         clients = new ClientCensus(() -> sequencerPipes[0].leadership, terms, replicatedState.keyCaps(), node);
@@ -376,102 +367,6 @@ public final class Node implements AutoCloseable {
                 archiveServices.cold.ranges,
                 nodeStatus::leader));
         workers.add(sweeper);
-    }
-
-    private Retention addHousekeeping(
-            NodeContext node, Disk disk, NodeStorage storage, DiskWriter writer, PeerArchives archives) {
-        Host host = node.host();
-        Settings settings = node.settings();
-        Retention.Policy policy = new Retention.Policy(
-                settings.diskBudgetBytes(),
-                settings.expireBySize() && archiveServices.cold.readers == null,
-                settings.spareSegments());
-        StreamReader reader = storage.ownReader(ReadGate.OPEN);
-        Retention retention = new Retention(
-                storage.segments,
-                policy,
-                archiveServices.cold,
-                reader,
-                host.memory(),
-                archiveServices.expiryRule.forOwnDisk(),
-                counters);
-
-        // The builds that had no limit without a budget recorded none.
-        if (!archiveServices.start.hasRecordOfOwnLimit()
-                && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
-            throw new KestrelException("With expire_by_size and no disk_budget, this build would at once delete the"
-                    + " oldest messages beyond two thirds of the disk, which it has kept so far; set a disk_budget, or"
-                    + " turn expire_by_size off.");
-        }
-        boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
-        ExpiryDelay delay = new ExpiryDelay(node, archiveServices.expiryRule);
-        RetentionGrace grace =
-                new RetentionGrace(node, archiveServices.expiryRule.retention(), storage.segments, disk, isFounding);
-        retention.review(writer.durable(), node.nowNs());
-        boolean hadLog = chain.timeNs() > 0;
-        long historyAtStart = storage.history().id();
-        Runnable reviewRecords = () -> {
-            if (hadLog && storage.history().id() != historyAtStart) {
-                archives.onLossAccepted();
-            }
-            if (storage.guard != null) {
-                storage.guard.record();
-            }
-
-            delay.review(() -> archiveServices.cold.secondSegmentStart(retention));
-            grace.review();
-            archiveServices.start.onReview(retention.sizeLimitBytes(), retention.agedEnd());
-        };
-        reviewRecords.run();
-        SegmentPreallocator preallocator = new SegmentPreallocator(
-                storage.segments,
-                policy,
-                storage.scheduler::hasTimeToSpare,
-                host.memory(),
-                writer.durable(),
-                node.nowNs());
-        resources.add(preallocator::close);
-        if (isFounding) {
-            preallocator.prepareFirst();
-        }
-        Network network = resources.network();
-        DigestVerifier digestVerifier =
-                new DigestVerifier(storage.segments, archiveServices.digester, host.memory(), network::giveWay);
-        Scrubber scrubber = new Scrubber(
-                host,
-                settings.scrubBytesPerSecond(),
-                storage.scheduler.gate(ReadClass.SCRUB, network),
-                storage.scheduler.gate(ReadClass.REPLAY, network),
-                archiveServices.rereads,
-                () -> node.memberUpstream(network),
-                storage.segments,
-                storage.terms,
-                reader,
-                digestVerifier,
-                writer.durable(),
-                writer::rewriteTail);
-        Backfill backfill = null;
-        if (storage.store == null) {
-            Supplier<Upstream> peers = () -> {
-                Upstream upstream = node.peerUpstream(network);
-                upstream.keepTo(storage.terms.historyId());
-                upstream.keepToStream(storage.terms.streamId());
-                return upstream;
-            };
-            backfill = new Backfill(storage.segments, retention, reader, archives::anyHas, peers, host.memory());
-            resources.add(backfill::close);
-        }
-        workers.add(new Housekeeping(
-                host.clock(),
-                network,
-                writer,
-                retention,
-                reviewRecords,
-                backfill,
-                preallocator,
-                scrubber,
-                storage.witness));
-        return retention;
     }
 
     private Replicator[] addReplicators(NodeContext node, NodeStorage storage, PeerChallenges challenges) {

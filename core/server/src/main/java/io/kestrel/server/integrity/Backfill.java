@@ -1,5 +1,11 @@
 package io.kestrel.server.integrity;
 
+import io.kestrel.transport.Network;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.retention.PeerArchives;
+import io.kestrel.archive.ReadGate;
+import io.kestrel.log.TermBuffers;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
@@ -9,12 +15,9 @@ import io.kestrel.client.feed.Upstream;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
-import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,12 +34,14 @@ public final class Backfill implements AutoCloseable {
     private static final long LOOK_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
 
-    private final Segments segments;
+    private final NodeContext node;
+private final Network network;
+private final TermBuffers terms;
+private final PeerArchives peers;
+private final Segments segments;
     private final Geometry geometry;
     private final Retention retention;
     private final StreamReader reader;
-    private final LongPredicate anyPeerHas;
-    private final Supplier<Upstream> peers;
     private final Chain chain;
     private final Chain check;
     private final Ring ring;
@@ -59,23 +64,18 @@ public final class Backfill implements AutoCloseable {
     private long dueNs = Long.MIN_VALUE;
     private long deadlineNs;
 
-    /** @param anyPeerHas whether a peer that answers has the segment at that position */
-    public Backfill(
-            Segments segments,
-            Retention retention,
-            StreamReader reader,
-            LongPredicate anyPeerHas,
-            Supplier<Upstream> peers,
-            Memory memory) {
-        this.segments = segments;
-        this.geometry = segments.geometry();
-        this.retention = retention;
-        this.reader = reader;
-        this.anyPeerHas = anyPeerHas;
-        this.peers = peers;
+    public Backfill(NodeContext node, Network network, NodeStorage storage, Retention retention, PeerArchives peers) {
+this.node = node;
+this.network = network;
+this.terms = storage.terms;
+this.peers = peers;
+this.segments = storage.segments;
+this.geometry = segments.geometry();
+this.retention = retention;
+this.reader = storage.ownReader(ReadGate.OPEN);
         this.chain = new Chain(geometry);
         this.check = new Chain(geometry);
-        this.stride = memory.allocate(geometry.strideBytes());
+        this.stride = node.host().memory().allocate(geometry.strideBytes());
         this.ring = new Ring(stride);
     }
 
@@ -130,7 +130,7 @@ public final class Backfill implements AutoCloseable {
             return false;
         }
         aside = wanted == failed ? null : segments.aside().strideSourceOf(wanted);
-        boolean isAvailable = aside != null || (anyPeerHas.test(wanted) && retention.hasRoomToSpare(durable));
+        boolean isAvailable = aside != null || (peers.anyHas(wanted) && retention.hasRoomToSpare(durable));
         file = isAvailable && retention.wouldKeepMore(durable) ? segments.createEarlier() : null;
         if (file != null && segment != oldest && segment != wanted) {
             LOG.info("Taking back the stream before position {}, which has not expired", oldest);
@@ -146,7 +146,7 @@ public final class Backfill implements AutoCloseable {
         if (!fetch(at, nowNs)) {
             return nowNs >= deadlineNs && giveUp(nowNs);
         }
-        if (!extend(chain)) {
+        if (!chain.extendThrough(stride, 0, stride.capacity())) {
             return giveUp(nowNs);
         }
         file.write(at - segment, stride, 0, stride.capacity());
@@ -167,10 +167,12 @@ public final class Backfill implements AutoCloseable {
     private boolean fetch(long at, long nowNs) {
         if (upstream == null) {
             check.startAt(at);
-            if (aside != null && aside.read(at, stride, stride.capacity()) && extend(check)) {
+            if (aside != null && aside.read(at, stride, stride.capacity()) && check.extendThrough(stride, 0, stride.capacity())) {
                 return true;
             }
-            upstream = peers.get();
+            upstream = node.peerUpstream(network);
+upstream.keepTo(terms.historyId());
+upstream.keepToStream(terms.streamId());
             upstream.follow(ring, at, nowNs);
             deadlineNs = nowNs + PATIENCE_NS;
         }
@@ -178,14 +180,6 @@ public final class Backfill implements AutoCloseable {
         return upstream.received() == at + stride.capacity();
     }
 
-    private boolean extend(Chain which) {
-        int offset = 0;
-        while (offset < stride.capacity()
-                && which.extend(stride, offset, stride.capacity() - offset) == Chain.Link.JOINED) {
-            offset += which.batch().length();
-        }
-        return offset == stride.capacity();
-    }
 
     private boolean giveUp(long nowNs) {
         close();

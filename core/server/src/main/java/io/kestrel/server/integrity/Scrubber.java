@@ -1,5 +1,11 @@
 package io.kestrel.server.integrity;
 
+import io.kestrel.archive.DiskWriter;
+import io.kestrel.transport.Network;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.disk.ReadClass;
+import io.kestrel.archive.SegmentDigester;
 import io.kestrel.archive.DigestVerifier;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.HintFile;
@@ -15,8 +21,6 @@ import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Host;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -38,12 +42,13 @@ public final class Scrubber {
 
     private static final long SAVE_GAP_NS = TimeUnit.SECONDS.toNanos(2);
 
-    private final ReadGate scrubGate;
+    private final NodeContext node;
+private final Network network;
+private final DiskWriter writer;
+private final ReadGate scrubGate;
     private final ReadGate rereadGate;
     private final DiskRereads rereads;
-    private final Supplier<Upstream> peers;
     private final Segments segments;
-    private final Runnable rewriteTail;
     private final TermBuffers terms;
     private final DigestVerifier digestVerifier;
     private final RepairCheck repairCheck;
@@ -54,7 +59,6 @@ public final class Scrubber {
     private final long scrubGapNs;
     private final long hurriedGapNs;
     private final HintFile<Long> hintFile;
-    private final RandomGenerator random;
 
     private ReadGate entered;
     private int pieceBytes;
@@ -81,36 +85,26 @@ public final class Scrubber {
     /** The last that was asked for out of turn, as the newest damage. */
     private long newestAsked = -1;
 
-    public Scrubber(
-            Host host,
-            long bytesPerSecond,
-            ReadGate scrubGate,
-            ReadGate rereadGate,
-            DiskRereads rereads,
-            Supplier<Upstream> peers,
-            Segments segments,
-            TermBuffers terms,
-            StreamReader reader,
-            DigestVerifier digestVerifier,
-            long durable,
-            Runnable rewriteTail) {
-        this.random = host.random();
-        this.scrubGate = scrubGate;
-        this.rereadGate = rereadGate;
-        this.rereads = rereads;
-        this.peers = peers;
-        this.segments = segments;
-        this.rewriteTail = rewriteTail;
-        this.terms = terms;
-        this.digestVerifier = digestVerifier;
-        this.repairCheck = new RepairCheck(segments, terms, host.memory());
+    public Scrubber(NodeContext node, Network network, NodeStorage storage, DiskWriter writer, SegmentDigester digester, DiskRereads rereads) {
+Host host = node.host();
+long bytesPerSecond = node.settings().scrubBytesPerSecond();
+this.node = node;
+this.network = network;
+this.writer = writer;
+this.rereads = rereads;
+this.segments = storage.segments;
+this.terms = storage.terms;
+this.scrubGate = storage.scheduler.gate(ReadClass.SCRUB, network);
+this.rereadGate = storage.scheduler.gate(ReadClass.REPLAY, network);
+this.digestVerifier = new DigestVerifier(segments, digester, host.memory(), network::giveWay);
+this.repairCheck = new RepairCheck(segments, terms, host.memory());
         this.geometry = segments.geometry();
-        this.reader = reader;
+        this.reader = storage.ownReader(ReadGate.OPEN);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.scrubbed = host.memory().allocate(geometry.strideBytes());
         this.scrubGapNs = bytesPerSecond == 0 ? 0 : (long) (1e9 * geometry.strideBytes() / bytesPerSecond);
         this.hurriedGapNs = Math.min(scrubGapNs, (long) (1e9 * geometry.strideBytes() / HURRIED_BYTES_PER_SECOND));
-        this.hurriedBytes = geometry.strideStart(durable) - segments.oldest();
+        this.hurriedBytes = geometry.strideStart(writer.durable()) - segments.oldest();
         this.hintFile = segments.hintFile(RecordType.ofLong("scrubbed"));
         // Files that are missing from the log's start are known at once, and need not wait for their turn.
         this.scrubAt = segments.firstFile() > segments.oldest() ? 0 : geometry.segmentStart(hintFile.get());
@@ -131,7 +125,7 @@ public final class Scrubber {
             scrubMemory(nowNs);
         }
         if (upstream == null && !segments.damaged().isEmpty()) {
-            upstream = peers.get();
+            upstream = node.memberUpstream(network);
             stride = -1;
             fetchNext(nowNs);
         }
@@ -244,7 +238,7 @@ public final class Scrubber {
         int bytes = (int) (end - start);
         if (!isIntact(start, bytes)) {
             segments.damage().onDamagedTail(start);
-            rewriteTail.run();
+            writer.rewriteTail();
         }
     }
 
@@ -370,6 +364,6 @@ public final class Scrubber {
             return null;
         }
         long bytes = run.end() - run.start();
-        return geometry.strideStart(run.start() + Math.clamp(random.nextLong(-bytes, 2 * bytes), 0, bytes - 1));
+        return geometry.strideStart(run.start() + Math.clamp(node.host().random().nextLong(-bytes, 2 * bytes), 0, bytes - 1));
     }
 }

@@ -35,7 +35,8 @@ public final class RetentionGrace {
 
     /** @param isFounding the node starts a new stream, and so has no earlier retention */
     public RetentionGrace(
-            NodeContext node, MajorityRetention majority, Segments segments, Disk disk, boolean isFounding) {
+            NodeContext node, MajorityRetention majority, Segments segments, boolean isFounding) {
+Disk disk = segments.smallFiles().disk();
         this.node = node;
         this.majority = majority;
         this.record = segments.hintFile(RETENTION);
