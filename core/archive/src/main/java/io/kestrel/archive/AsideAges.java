@@ -95,7 +95,7 @@ public final class AsideAges {
         }
         StrideSource file = aside.strideSource(name);
         Strides unverified = (at, into) -> file.read(at, into, into.capacity()) ? into.capacity() : 0;
-if (sealed.equals(new Hasher().hash(unverified, segment, segment + geometry.segmentBytes(), stride))) {
+        if (sealed.equals(new Hasher().hash(unverified, segment, segment + geometry.segmentBytes(), stride))) {
             return true;
         }
         unproven.add(name);

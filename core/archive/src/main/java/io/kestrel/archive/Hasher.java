@@ -35,19 +35,19 @@ public final class Hasher {
     }
 
     /** The hash of the stream from a stride's start up to {@code end}, read through that buffer. Null if some cannot be read. */
-public Hash hash(Strides strides, long from, long end, UnsafeBuffer stride) {
-reset();
-for (long at = from; at < end; at += stride.capacity()) {
-int bytes = (int) Math.min(stride.capacity(), end - at);
-if (strides.read(at, stride) < bytes) {
-return null;
-}
-add(stride, bytes);
-}
-return finish();
-}
+    public Hash hash(Strides strides, long from, long end, UnsafeBuffer stride) {
+        reset();
+        for (long at = from; at < end; at += stride.capacity()) {
+            int bytes = (int) Math.min(stride.capacity(), end - at);
+            if (strides.read(at, stride) < bytes) {
+                return null;
+            }
+            add(stride, bytes);
+        }
+        return finish();
+    }
 
-public void add(DirectBuffer buffer, int bytes) {
+    public void add(DirectBuffer buffer, int bytes) {
         add(buffer, 0, bytes);
     }
 

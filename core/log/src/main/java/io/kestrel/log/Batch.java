@@ -38,15 +38,15 @@ public final class Batch {
     }
 
     /** Looks at the batch that holds the byte at that position, among the verified batches with which the buffer starts. */
-public Batch wrapHolding(DirectBuffer batches, long wanted) {
-wrap(batches, 0);
-while (end() <= wanted) {
-wrap(batches, end);
-}
-return this;
-}
+    public Batch wrapHolding(DirectBuffer batches, long wanted) {
+        wrap(batches, 0);
+        while (end() <= wanted) {
+            wrap(batches, end);
+        }
+        return this;
+    }
 
-/** Zeroes both checksums in a copy of a header. They would give a filtered reader 64 bits of what it may not see. */
+    /** Zeroes both checksums in a copy of a header. They would give a filtered reader 64 bits of what it may not see. */
     public static void eraseChecksums(MutableDirectBuffer header, int offset) {
         header.putInt(offset + CRC, 0);
         header.putInt(offset + PREVIOUS_CRC, 0);

@@ -33,15 +33,15 @@ public record Geometry(int segmentBytes, int strideBytes) {
     }
 
     /** The segments from the one that starts at {@code from}, for as long as they start before {@code end}. */
-public LongStream segments(long from, long end) {
-return LongStream.iterate(from, at -> at < end, at -> at + segmentBytes);
-}
+    public LongStream segments(long from, long end) {
+        return LongStream.iterate(from, at -> at < end, at -> at + segmentBytes);
+    }
 
-public LongStream stridesOf(long segment) {
-return LongStream.iterate(segment, at -> at < segment + segmentBytes, at -> at + strideBytes);
-}
+    public LongStream stridesOf(long segment) {
+        return LongStream.iterate(segment, at -> at < segment + segmentBytes, at -> at + strideBytes);
+    }
 
-public long strideStart(long position) {
+    public long strideStart(long position) {
         return position & -strideBytes;
     }
 

@@ -337,8 +337,8 @@ public final class Node implements AutoCloseable {
         workers.add(lookups);
         archive.setSeqFinder(lookups::findForReader);
         Housekeeping housekeeping = new Housekeeping(node, resources, storage, writer, archives, archiveServices);
-Retention retention = housekeeping.retention;
-workers.add(housekeeping);
+        Retention retention = housekeeping.retention;
+        workers.add(housekeeping);
         workers.addAll(archiveServices.workers(writer, retention));
         SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage);
         clients = new ClientCensus(() -> sequencerPipes[0].leadership, terms, replicatedState.keyCaps(), node);

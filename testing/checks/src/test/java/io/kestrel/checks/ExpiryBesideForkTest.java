@@ -5,12 +5,15 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Expiry;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.SetAside;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
 import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.server.retention.RetentionGrace;
@@ -116,6 +119,41 @@ class ExpiryBesideForkTest extends ForkScenario {
         assertThat(survivor.drive.folder().names()).anyMatch(name -> name.matches("0+\\..*aside"));
     }
 
+    /** The files at the start have the fork's hashes too, so only the last of them shows that the node has left its own stream. */
+    @Test
+    void forksOrderDeletesNoFileThatWasSetAsideThoughTheyLeaveNoRoom() {
+        trueEpoch = 0;
+        fork(
+                false,
+                false,
+                () -> new ExpiryOperator(cluster)
+                        .expireBefore(
+                                cluster.writer(6).publish(2000).acknowledged.lastKey()));
+        survivor.drive.fill(0);
+
+        meetTheFork(cluster.cluster);
+
+        assertThat(survivor.counter(Counter.RESETS)).isPositive();
+        requireSharedFilesAside();
+    }
+
+    /** The order comes last in the log that the node copies. Whatever it had taken back into that log by then would go. */
+    @Test
+    void nodeThatCopiesAForkTakesNoFileBackBeforeItKnowsTheForksOrder() {
+        trueEpoch = 0;
+        fork(false, false, () -> new ExpiryOperator(cluster).expireBefore(SHARED_CUT));
+        survivor.kill();
+        setEverySegmentAside();
+        survivor.drive.limitTo(20L * SEGMENT_BYTES);
+        cluster.world.after(5 * SECOND + 1, survivor::start);
+
+        meetTheFork(cluster.cluster);
+
+        assertThat(survivor.state().oldest()).isEqualTo(SHARED_CUT);
+        assertThat(survivor.state().commit()).isGreaterThan(shared.acknowledged.lastKey());
+        requireSharedFilesAside();
+    }
+
     @Test
     void forksRecordOfExpiryExcusesNothingThatTheStoreHasLost() {
         fork(true, false, () -> new ExpiryOperator(cluster).expireBefore(SHARED_CUT));
@@ -185,6 +223,26 @@ class ExpiryBesideForkTest extends ForkScenario {
                 .map(site -> site.id == survivor.id ? site.backUp() : current.get(site.id))
                 .toList());
         requireKept(shared);
+    }
+
+    /** As if the survivor had been stopped just after it had done so itself. */
+    private void setEverySegmentAside() {
+        Program tool = survivor.host.start("reset");
+        new Segments(survivor.smallFiles(tool), cluster.cluster.settings().geometry(), new Counters())
+                .reset(SHARED_CUT);
+        tool.kill();
+    }
+
+    private void requireSharedFilesAside() {
+        assertThat(survivor.drive.folder().names())
+                .filteredOn(name -> name.endsWith(".aside"))
+                .map(SetAside::segmentOf)
+                .containsAll(cluster.cluster
+                        .settings()
+                        .geometry()
+                        .segments(0, SHARED_CUT)
+                        .boxed()
+                        .toList());
     }
 
     private long survivorsRecordOfExpiry() {

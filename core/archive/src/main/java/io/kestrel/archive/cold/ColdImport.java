@@ -22,17 +22,16 @@ public final class ColdImport {
 
     public final StoredEnd stored;
 
-private final Segments segments;
+    private final Segments segments;
     private final Geometry geometry;
     private final int segmentBytes;
-private final Memory memory;
-private final UnsafeBuffer stride;
-private final DigestCatalog catalog;
+    private final Memory memory;
+    private final UnsafeBuffer stride;
+    private final DigestCatalog catalog;
     private final ColdReader cold;
     /** The disk has all before this. */
     private final long committed;
 
-    
     /** A segment that only the disk has, or -1. */
     private final long onlyOnDisk;
 
@@ -46,9 +45,9 @@ private final DigestCatalog catalog;
         this.segments = segments;
         this.geometry = segments.geometry();
         this.segmentBytes = geometry.segmentBytes();
-this.memory = memory;
-this.stride = memory.allocate(geometry.strideBytes());
-this.catalog = segments.catalog(memory);
+        this.memory = memory;
+        this.stride = memory.allocate(geometry.strideBytes());
+        this.catalog = segments.catalog(memory);
         this.cold = cold;
         this.committed = geometry.segmentStart(commit);
         this.stored = new StoredEnd(cold, tail, geometry, committed);
@@ -74,7 +73,6 @@ this.catalog = segments.catalog(memory);
         return Math.max(stored.furthestEnd, end());
     }
 
-
     /** Whether all that the store has beyond the disk's whole segments was written by a backup, as far as its indexes say. */
     public boolean goesOnOnlyAsABackup() {
         return end() == end
@@ -85,11 +83,10 @@ this.catalog = segments.catalog(memory);
                                 .allMatch(index -> index == null || Packer.isOfBackup(index)));
     }
 
-
     /** The epoch of the batch that ends at that offset, which is {@link #end} or the end of a segment, and not 0. */
     public int epochBefore(long batchEnd) {
         long last = geometry.strideStart(batchEnd - 1);
-int bytes = stored.read(last, stride);
+        int bytes = stored.read(last, stride);
         return new Batch().wrapHolding(stride, last + bytes - 1).epoch();
     }
 
@@ -101,7 +98,8 @@ int bytes = stored.read(last, stride);
     /** The segments not long before the disk's oldest that the store lacks. Only a full check finds older holes. */
     public Set<Long> holesBeforeTheLog() {
         long from = Math.max(cold.first(), segments.oldest() - geometry.bytesOf(SEGMENTS_SEARCHED_FOR_HOLES));
-        return geometry.segments(from, segments.oldest()).filter(segment -> !isStored(segment))
+        return geometry.segments(from, segments.oldest())
+                .filter(segment -> !isStored(segment))
                 .boxed()
                 .collect(Collectors.toSet());
     }
@@ -117,8 +115,7 @@ int bytes = stored.read(last, stride);
         long to = Math.max(Math.max(segments.oldest(), start), end - geometry.bytesOf(SEGMENTS_COPIED_AFRESH));
         long from = Math.max(0, to - geometry.bytesOf(ColdTier.WINDOW_SEGMENTS));
         return cold.copies().stream()
-                .filter(copy -> geometry.segments(from, to)
-                        .anyMatch(at -> copy.stored(at) == null && isStored(at)))
+                .filter(copy -> geometry.segments(from, to).anyMatch(at -> copy.stored(at) == null && isStored(at)))
                 .map(StoreReader::store)
                 .toList();
     }
@@ -163,7 +160,8 @@ int bytes = stored.read(last, stride);
         boolean uploaded = false;
         for (long segment = onlyOnDisk; segment >= 0; segment = firstMissing(segment + segmentBytes, committed)) {
             SegmentDigest imprint = segment < committed ? catalog.get(segment) : null;
-            if (imprint != null && geometry.stridesOf(segment).allMatch(at -> disk.read(at, stride) == stride.capacity())) {
+            if (imprint != null
+                    && geometry.stridesOf(segment).allMatch(at -> disk.read(at, stride) == stride.capacity())) {
                 packer.pack(imprint, disk);
                 cold.copies().forEach(copy -> packer.store(copy.store(), copy.index(imprint.segment()), () -> {}));
                 uploaded = true;
@@ -171,7 +169,6 @@ int bytes = stored.read(last, stride);
         }
         return uploaded;
     }
-
 
     /** Extends the disk's log to {@link #end}. A log that is far behind is dropped, as the store has all of it. */
     public void copy() {
@@ -201,20 +198,23 @@ int bytes = stored.read(last, stride);
         long kept = segments.oldest();
         for (; kept < limit; kept += segmentBytes) {
             Index index = cold.stored(kept);
-            if (index == null || !index.imprint().equals(catalog.get(kept)) || !geometry.stridesOf(kept).allMatch(at -> cold.read(at, stride))) {
+            if (index == null
+                    || !index.imprint().equals(catalog.get(kept))
+                    || !geometry.stridesOf(kept).allMatch(at -> cold.read(at, stride))) {
                 break;
             }
         }
         segments.expireBefore(kept, segments.resets());
     }
 
-
-private long firstMissing(long from, long to) {
-return geometry.segments(from, to).filter(segment -> !isStored(segment)).findFirst().orElse(-1);
-}
+    private long firstMissing(long from, long to) {
+        return geometry.segments(from, to)
+                .filter(segment -> !isStored(segment))
+                .findFirst()
+                .orElse(-1);
+    }
 
     private boolean isStored(long segment) {
         return cold.stored(segment) != null;
     }
-
 }

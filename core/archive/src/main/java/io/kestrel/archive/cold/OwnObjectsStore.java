@@ -59,8 +59,9 @@ public final class OwnObjectsStore implements Store {
             store.put(name, from, length);
         } else if (isInherited(name, own)
                 && HistoryStore.reader(store, geometry, memory, own).stored(HistoryStore.segmentOf(name)) != null) {
-            throw Store.failure(name + " is an earlier history's, and is not replaced until `kestrel claim-store` has handed "
-                    + store.location() + " over");
+            throw Store.failure(
+                    name + " is an earlier history's, and is not replaced until `kestrel claim-store` has handed "
+                            + store.location() + " over");
         } else {
             store.put(ownName(name, own), from, length);
         }
@@ -135,5 +136,4 @@ public final class OwnObjectsStore implements Store {
     private static boolean isSmall(String name) {
         return name.indexOf('/') < 0;
     }
-
 }

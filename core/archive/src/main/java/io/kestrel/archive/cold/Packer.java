@@ -99,8 +99,10 @@ public final class Packer {
             throw Store.failure(sent.objectName() + " did not read back from " + store.location()
                     + " as the segment that was sealed");
         }
-        long lastTimeNs = new Batch().wrapHolding(object.stride(), sent.imprint().end() - 1).timeNs();
-held = new Index(sent.imprint(), uploader, lastTimeNs, sent.ends(), sent.checksums(), null);
+        long lastTimeNs = new Batch()
+                .wrapHolding(object.stride(), sent.imprint().end() - 1)
+                .timeNs();
+        held = new Index(sent.imprint(), uploader, lastTimeNs, sent.ends(), sent.checksums(), null);
         Index signed = signer.sign(held, object.pieceHashes(held));
         store.put(Index.name(sent.imprint().segment()), indexBytes, signed.write(indexBytes, checksum));
         return sent.objectBytes();
@@ -108,8 +110,6 @@ held = new Index(sent.imprint(), uploader, lastTimeNs, sent.ends(), sent.checksu
 
     /** Whether the reader has all of that imprint's segment, with its digest. */
     public boolean isAsSealed(SegmentDigest imprint, Strides reader) {
-return imprint.digest().equals(hasher.hash(reader, imprint.segment(), imprint.end(), object.stride()));
+        return imprint.digest().equals(hasher.hash(reader, imprint.segment(), imprint.end(), object.stride()));
     }
-
-
 }

@@ -1,7 +1,7 @@
 package io.kestrel.archive.cold;
 
-import java.io.IOException;
 import io.kestrel.log.Memory;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -17,26 +17,26 @@ public interface Store extends AutoCloseable {
     int MISSING = -1;
 
     /** For a refusal that callers should take as they take an outage. */
-static UncheckedIOException failure(String message) {
-return new UncheckedIOException(message, new IOException(message));
-}
+    static UncheckedIOException failure(String message) {
+        return new UncheckedIOException(message, new IOException(message));
+    }
 
-/** Creates or replaces an object, whole or not at all. It is durable when this returns. */
+    /** Creates or replaces an object, whole or not at all. It is durable when this returns. */
     void put(String name, UnsafeBuffer from, int length);
 
     /** Reads into the start of the buffer. Returns how many bytes, which is fewer than asked only at the object's end. */
     int get(String name, long offset, UnsafeBuffer into, int length);
 
     /** Creates an object that says something just by being there. */
-default void putMark(String name, Memory memory) {
-put(name, memory.allocate(Long.BYTES), 1);
-}
+    default void putMark(String name, Memory memory) {
+        put(name, memory.allocate(Long.BYTES), 1);
+    }
 
-default boolean has(String name, Memory memory) {
-return get(name, 0, memory.allocate(Long.BYTES), 1) != MISSING;
-}
+    default boolean has(String name, Memory memory) {
+        return get(name, 0, memory.allocate(Long.BYTES), 1) != MISSING;
+    }
 
-/** The first names in their natural order. */
+    /** The first names in their natural order. */
     default List<String> list(int limit) {
         return list("", limit);
     }

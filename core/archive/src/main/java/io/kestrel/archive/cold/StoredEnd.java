@@ -40,9 +40,10 @@ public final class StoredEnd {
         long unfinished = Math.max(segmentsEnd, committed);
         this.end = tail.end() > unfinished ? tail.end() : segmentsEnd;
         if (geometry.segmentStart(end) > unfinished) {
-            throw Store.failure("the cold tier lacks " + Index.name(geometry.segmentStart(end) - geometry.segmentBytes())
-                    + " or its object; put that back, or" + " move the store's folder " + StoredTail.FOLDER
-                    + " aside to give up the messages that follow it");
+            throw Store.failure(
+                    "the cold tier lacks " + Index.name(geometry.segmentStart(end) - geometry.segmentBytes())
+                            + " or its object; put that back, or" + " move the store's folder " + StoredTail.FOLDER
+                            + " aside to give up the messages that follow it");
         }
     }
 
@@ -59,16 +60,17 @@ public final class StoredEnd {
     public void requireNoStrandedPieces() {
         tail.endsBySegment().tailMap(Math.max(committed, cold.recordedExpiry())).forEach((segment, piecesEnd) -> {
             if (segment < segmentsEnd && cold.stored(segment) == null) {
-                throw Store.failure(("the cold tier lacks %1$s or its object, and has that segment only up to offset %2$d, in"
-                                + " the folder %3$s. To go on from its later segments would give up those messages, which a seal may cover."
-                                + " Put the segment back if any copy is left. Otherwise, to end the stream at that offset with no hole,"
-                                + " move aside the objects of all later segments, from %4$s on, and any in %3$s whose last number is above"
-                                + " %2$016x. Or, to keep the later segments behind a hole, move aside the other objects in %3$s")
-                        .formatted(
-                                Index.name(segment),
-                                piecesEnd,
-                                StoredTail.FOLDER,
-                                Index.stem(segment + geometry.segmentBytes())));
+                throw Store.failure(
+                        ("the cold tier lacks %1$s or its object, and has that segment only up to offset %2$d, in"
+                                        + " the folder %3$s. To go on from its later segments would give up those messages, which a seal may cover."
+                                        + " Put the segment back if any copy is left. Otherwise, to end the stream at that offset with no hole,"
+                                        + " move aside the objects of all later segments, from %4$s on, and any in %3$s whose last number is above"
+                                        + " %2$016x. Or, to keep the later segments behind a hole, move aside the other objects in %3$s")
+                                .formatted(
+                                        Index.name(segment),
+                                        piecesEnd,
+                                        StoredTail.FOLDER,
+                                        Index.stem(segment + geometry.segmentBytes())));
             }
         });
     }
@@ -159,5 +161,4 @@ public final class StoredEnd {
         return Store.failure("position " + position + " is damaged in the cold tier; put back or remove "
                 + Index.name(geometry.segmentStart(position)) + ", and try again");
     }
-
 }

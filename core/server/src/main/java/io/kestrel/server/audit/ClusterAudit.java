@@ -1,8 +1,5 @@
 package io.kestrel.server.audit;
 
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdSource;
 import io.kestrel.archive.cold.HistoryStore;
@@ -15,7 +12,6 @@ import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
-import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.server.integrity.DiskRereads;
@@ -25,13 +21,15 @@ import io.kestrel.transport.Key;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** Checks that every node of a running cluster and its cold tier hold the same, sealed stream. */
 public final class ClusterAudit implements AutoCloseable {
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long REREAD_PATIENCE_NS = TimeUnit.MINUTES.toNanos(2);
-    
 
     /** Opens one store for an audit, which reads it in order up to that end. */
     @FunctionalInterface
@@ -44,7 +42,7 @@ public final class ClusterAudit implements AutoCloseable {
     private final Key key;
     private final ColdSources coldSources;
     private final Inquiry inquiry;
-private final List<NodeCopy> nodeCopies = new ArrayList<>();
+    private final List<NodeCopy> nodeCopies = new ArrayList<>();
 
     /** From here on, what a node recycles during the audit is read through it until it expires, as the cold copy ends here. */
     private long coldEnd = Long.MAX_VALUE;
@@ -94,8 +92,7 @@ private final List<NodeCopy> nodeCopies = new ArrayList<>();
             ColdReader reader = new ColdReader(viewOf(store, history, owner, nodes), geometry, host.memory());
             requireLogReaches(reader, Objects.requireNonNullElse(histories.find(owner), history), nodes);
             coldEnd = Math.max(end, onDisks);
-            long tailEnd =
-                    furthest(nodes, ArchiveStatus::tailEnd);
+            long tailEnd = furthest(nodes, ArchiveStatus::tailEnd);
             List<Store> stores = reader.store().copies();
             for (Store each : stores) {
                 String name = "the cold tier" + (stores.size() > 1 ? " at " + each.location() : "");
@@ -115,7 +112,7 @@ private final List<NodeCopy> nodeCopies = new ArrayList<>();
             }
         }
         nodes.forEach(node -> nodeCopies.add(new NodeCopy(this, node, host, cluster, key)));
-copies.addAll(nodeCopies);
+        copies.addAll(nodeCopies);
         // Each node answers this once it has read from its disk what its feed would supply from memory.
         accounts(DiskRereads.newTicket(host.random()));
         // The cold copy starts at the record of expiry itself.
@@ -129,7 +126,7 @@ copies.addAll(nodeCopies);
     @Override
     public void close() {
         nodeCopies.forEach(NodeCopy::close);
-inquiry.close();
+        inquiry.close();
     }
 
     /** Whether that node has let go of the stride since the audit began, and need not be waited for. */
@@ -155,34 +152,41 @@ inquiry.close();
 
     private List<ArchiveStatus> freshAccounts(long segment) {
         inquiry.answers.clear();
-inquiry.archives.forgetQueries();
+        inquiry.archives.forgetQueries();
         return accounts(segment);
     }
 
     /** Every member's, in the order of their IDs, which may have gaps. They are asked anew unless the last question was the same. */
-private List<ArchiveStatus> accounts(long segment) {
-boolean isReread = DiskRereads.isTicket(segment);
-Supplier<Optional<Integer>> silent = () -> cluster.ids().stream()
-.filter(id -> !inquiry.answers.containsKey(id) || inquiry.answers.get(id).asked() != segment).findFirst();
-inquiry.await(() -> silent.get().isEmpty(), () -> inquiry.archives.ask(segment, -1), isReread ? REREAD_PATIENCE_NS : PATIENCE_NS);
-silent.get().ifPresent(id -> {
-throw new KestrelException("Node " + id + (isReread ? " has not read its newest segments from its disk" : " does not answer")
-+ ", so it cannot be verified; see `kestrel status`, or check its folder with `kestrel verify --data`.");
-});
-return List.copyOf(inquiry.answers.values());
-}
+    private List<ArchiveStatus> accounts(long segment) {
+        boolean isReread = DiskRereads.isTicket(segment);
+        Supplier<Optional<Integer>> silent = () -> cluster.ids().stream()
+                .filter(id -> !inquiry.answers.containsKey(id)
+                        || inquiry.answers.get(id).asked() != segment)
+                .findFirst();
+        inquiry.await(
+                () -> silent.get().isEmpty(),
+                () -> inquiry.archives.ask(segment, -1),
+                isReread ? REREAD_PATIENCE_NS : PATIENCE_NS);
+        silent.get().ifPresent(id -> {
+            throw new KestrelException(
+                    "Node " + id + (isReread ? " has not read its newest segments from its disk" : " does not answer")
+                            + ", so it cannot be verified; see `kestrel status`, or check its folder with `kestrel verify --data`.");
+        });
+        return List.copyOf(inquiry.answers.values());
+    }
 
-private History historyOf(List<ArchiveStatus> nodes) {
-History history = inquiry.history(furthest(nodes, ArchiveStatus::history));
-if (history == null) {
-throw new KestrelException("No node with a leader says where that position is; see `kestrel status`, or leave out --from.");
-}
-return history;
-}
+    private History historyOf(List<ArchiveStatus> nodes) {
+        History history = inquiry.history(furthest(nodes, ArchiveStatus::history));
+        if (history == null) {
+            throw new KestrelException(
+                    "No node with a leader says where that position is; see `kestrel status`, or leave out --from.");
+        }
+        return history;
+    }
 
-private static long furthest(List<ArchiveStatus> nodes, ToLongFunction<ArchiveStatus> field) {
-return nodes.stream().mapToLong(field).max().orElseThrow();
-}
+    private static long furthest(List<ArchiveStatus> nodes, ToLongFunction<ArchiveStatus> field) {
+        return nodes.stream().mapToLong(field).max().orElseThrow();
+    }
 
     /** It takes both a node's record and an order or this host's clock, as a record is one node's word. */
     private boolean hasExpired(Index index) {
@@ -193,7 +197,6 @@ return nodes.stream().mapToLong(field).max().orElseThrow();
                 .anyMatch(node -> node.expiredEnd() >= end
                         && (looksOld || node.expiryOrder().end() >= end));
     }
-
 
     /** What a member keeps, and has yet to upload, has not expired, though others have let it go. */
     private long owedByStoreFrom() {
@@ -231,8 +234,7 @@ return nodes.stream().mapToLong(field).max().orElseThrow();
     private void requireNotGivenUp(Store store, List<ArchiveStatus> nodes) {
         StoreIdentity identity = StoreIdentity.readFrom(store, host.memory());
         long generation = identity == null ? 0 : identity.generation();
-        long present =
-                furthest(nodes, ArchiveStatus::storeGeneration);
+        long present = furthest(nodes, ArchiveStatus::storeGeneration);
         if (present > Math.max(generation, StoreIdentity.FIRST_GENERATION)) {
             throw new KestrelException("The cold store " + store.location()
                     + " lacks the identity of the last `kestrel claim-store`, so it is not the one that the nodes use;"
@@ -255,5 +257,4 @@ return nodes.stream().mapToLong(field).max().orElseThrow();
                     commit, "the cold tier goes on beyond the end of the nodes' logs, so those are old copies");
         }
     }
-
 }

@@ -20,7 +20,9 @@ public record Head(long position, Hash hash) {
     public static Hash hashAt(long offset, Hash previous, Geometry geometry, UnsafeBuffer stride, Strides strides) {
         long segment = geometry.segmentStart(offset);
         Hash digest = new Hasher().hash(strides, segment, offset, stride);
-return digest == null ? null : offset == segment ? previous : new SegmentDigest(segment, offset, previous, digest).head();
+        return digest == null
+                ? null
+                : offset == segment ? previous : new SegmentDigest(segment, offset, previous, digest).head();
     }
 
     /** Reads what {@link #toString} writes. */

@@ -1,22 +1,22 @@
 package io.kestrel.server.audit;
 
-import io.kestrel.server.retention.ArchiveStatus;
-import io.kestrel.server.integrity.ArchiveStatusClient;
-import java.util.function.BooleanSupplier;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.feed.SourceDiagnosis;
+import io.kestrel.client.feed.Upstream;
 import io.kestrel.log.From;
 import io.kestrel.log.History;
+import io.kestrel.log.Place;
+import io.kestrel.server.integrity.ArchiveStatusClient;
+import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
 import java.util.List;
 import java.util.Map;
-import io.kestrel.transport.Network;
-import io.kestrel.log.Place;
-import io.kestrel.client.feed.SourceDiagnosis;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
-import io.kestrel.client.feed.Upstream;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * How a tool asks the members of a running cluster about their archives, and reads their stream. It reads as any
@@ -47,7 +47,8 @@ public final class Inquiry implements AutoCloseable {
                 new ArchiveStatusClient(host, network, cluster, key, status -> answers.put(status.node(), status));
         archives.includeStandbys();
         // No commit waits for a standby, so those are read from first.
-        List<Long> feeds = Stream.of(cluster.memberList().standbyIds(), cluster.memberList().voterIds())
+        List<Long> feeds = Stream.of(
+                        cluster.memberList().standbyIds(), cluster.memberList().voterIds())
                 .flatMap(List::stream)
                 .map(cluster::feedAddress)
                 .toList();

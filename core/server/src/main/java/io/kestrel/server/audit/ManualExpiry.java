@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 
 /** The operator's side of {@code kestrel expire}: works out what would go, and gives the nodes the order. Its methods block. */
 public final class ManualExpiry implements AutoCloseable {
-    
+
     private static final long STRAGGLER_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /**
@@ -42,7 +42,7 @@ public final class ManualExpiry implements AutoCloseable {
     private final Cluster cluster;
     private final Geometry geometry;
     private final Inquiry nodes;
-private final Map<Integer, ArchiveStatus> answers;
+    private final Map<Integer, ArchiveStatus> answers;
 
     /** @param timeoutNs for each step */
     public ManualExpiry(Host host, Cluster cluster, Key key, long timeoutNs) {
@@ -53,16 +53,16 @@ private final Map<Integer, ArchiveStatus> answers;
         this.cluster = cluster;
         this.geometry = cluster.settings().geometry();
         this.nodes = new Inquiry(host, cluster, key, timeoutNs);
-this.answers = nodes.answers;
+        this.answers = nodes.answers;
     }
 
     /** Changes nothing. Only whole segments go, and never the newest few, which a node needs for its next start. */
     public Plan plan(From before) {
         ArchiveStatus leader = findLeader();
         History history = nodes.history(leader.history());
-if (history == null) {
-throw new KestrelException("No node supplies the stream; see `kestrel status`.");
-}
+        if (history == null) {
+            throw new KestrelException("No node supplies the stream; see `kestrel status`.");
+        }
         boolean hasColdTier = answers.values().stream().anyMatch(node -> node.storedEnd() >= 0)
                 || cluster.settings().cold().exists();
         long start = silentMemberMayKeepMore()
@@ -95,7 +95,7 @@ throw new KestrelException("No node supplies the stream; see `kestrel status`.")
                     + " out; upgrade every member, run `kestrel raise-version`, and try again.");
         }
         ExpiryOrder given = plan.order;
-Runnable order = () -> nodes.archives.order(given);
+        Runnable order = () -> nodes.archives.order(given);
         Predicate<ArchiveStatus> hasOrder =
                 node -> cluster.memberList().voterIds().contains(node.node())
                         && node.history() == given.history()
@@ -118,7 +118,7 @@ Runnable order = () -> nodes.archives.order(given);
 
     private ArchiveStatus findLeader() {
         Runnable question = () -> nodes.archives.ask(-1, -1);
-nodes.await(() -> answers.values().stream().anyMatch(ArchiveStatus::leads), question);
+        nodes.await(() -> answers.values().stream().anyMatch(ArchiveStatus::leads), question);
         nodes.await(() -> answers.size() == cluster.ids().size(), question, STRAGGLER_NS);
         return answers.values().stream()
                 .filter(ArchiveStatus::leads)
@@ -133,9 +133,8 @@ nodes.await(() -> answers.values().stream().anyMatch(ArchiveStatus::leads), ques
             return false;
         }
         Place start = nodes.seek(From.START);
-return start == null || start.result() != Place.Result.FOUND;
+        return start == null || start.result() != Place.Result.FOUND;
     }
-
 
     private static long offsetOfPosition(long position, History history, long commit) {
         long offset = history.offsetOf(position);
@@ -167,13 +166,11 @@ return start == null || start.result() != Place.Result.FOUND;
     private Optional<Instant> timestampAt(long segment) {
         Ring ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         nodes.upstream.follow(ring, segment, nodes.nowNs());
-nodes.receive(geometry.strideEnd(segment), geometry.strideEnd(segment));
+        nodes.receive(geometry.strideEnd(segment), geometry.strideEnd(segment));
         Chain chain = new Chain(geometry);
         chain.startAt(segment);
         return chain.extend(ring.buffer(), 0, nodes.upstream.received() - segment) == Chain.Link.JOINED
                 ? Optional.of(Instant.EPOCH.plusNanos(chain.timeNs()))
                 : Optional.empty();
     }
-
-
 }

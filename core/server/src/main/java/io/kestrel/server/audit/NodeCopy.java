@@ -1,14 +1,14 @@
 package io.kestrel.server.audit;
 
-import io.kestrel.client.Cluster;
-import io.kestrel.transport.Key;
-import java.util.List;
 import io.kestrel.archive.SegmentDigest;
+import io.kestrel.client.Cluster;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.log.Ring;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -30,20 +30,22 @@ final class NodeCopy implements Copy {
     /** The lowest stride that the node has said it found damaged since the audit began. */
     private long damaged = Long.MAX_VALUE;
 
-NodeCopy(ClusterAudit audit, ArchiveStatus atStart, Host host, Cluster cluster, Key key) {
-this.audit = audit;
-this.atStart = atStart;
-this.host = host;
-this.network = host.networks().get();
-this.upstream = new Upstream(host, network, cluster.settings(), key, List.of(cluster.feedAddress(atStart.node())), false);
-upstream.keepTo(atStart.history());
-this.ring = new Ring(host.memory().allocate(cluster.settings().geometry().strideBytes()));
-}
+    NodeCopy(ClusterAudit audit, ArchiveStatus atStart, Host host, Cluster cluster, Key key) {
+        this.audit = audit;
+        this.atStart = atStart;
+        this.host = host;
+        this.network = host.networks().get();
+        this.upstream = new Upstream(
+                host, network, cluster.settings(), key, List.of(cluster.feedAddress(atStart.node())), false);
+        upstream.keepTo(atStart.history());
+        this.ring =
+                new Ring(host.memory().allocate(cluster.settings().geometry().strideBytes()));
+    }
 
-void close() {
-upstream.close();
-network.close();
-}
+    void close() {
+        upstream.close();
+        network.close();
+    }
 
     @Override
     public String name() {
@@ -98,8 +100,7 @@ network.close();
         // copy.
         if (damaged != Long.MAX_VALUE && audit.segmentOf(Math.min(damaged, end() - 1)) <= segment) {
             // A node names a forged segment by its first stride.
-            String orForged =
-                    damaged == audit.segmentOf(damaged) ? " or the segment not the one that was sealed," : "";
+            String orForged = damaged == audit.segmentOf(damaged) ? " or the segment not the one that was sealed," : "";
             throw new Finding(damaged, name() + " found the stride damaged," + orForged + " and is repairing it");
         }
     }

@@ -58,7 +58,8 @@ public record StoredStream(
 
     /** The full segments in that range whose index or object is missing. */
     public List<Long> missingSegments(long from, long to) {
-        return geometry.segments(from, Math.min(to, geometry.segmentStart(end))).filter(at -> segments.stored(at) == null)
+        return geometry.segments(from, Math.min(to, geometry.segmentStart(end)))
+                .filter(at -> segments.stored(at) == null)
                 .boxed()
                 .toList();
     }

@@ -1,8 +1,5 @@
 package io.kestrel.server.backup;
 
-import io.kestrel.server.audit.Inquiry;
-import java.util.function.IntPredicate;
-import io.kestrel.consensus.Membership;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.client.Cluster;
@@ -10,6 +7,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.client.status.StatusClient;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.Chain;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
@@ -17,10 +15,12 @@ import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.server.audit.Head;
+import io.kestrel.server.audit.Inquiry;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -28,7 +28,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Reads a running cluster's log and seals for a tool. It moves to another node if one fails. Its methods block, and it belongs to one thread.
  */
 final class ClusterReader implements AutoCloseable {
-    
 
     /** So that the nodes go on sending while the caller works on a stride. */
     private static final int STRIDES_AHEAD = 8;
@@ -48,16 +47,13 @@ final class ClusterReader implements AutoCloseable {
     private final Geometry geometry;
     private final Key key;
     private final Inquiry nodes;
-private final Upstream upstream;
+    private final Upstream upstream;
     private final Ring ring;
     private final UnsafeBuffer scratch;
-    
 
     private Cut cut;
     /** The stride that the present flow supplies next, or -1. */
     private long nextStride = -1;
-
-    
 
     /** @param timeoutNs how long any step may make no progress */
     ClusterReader(Host host, Cluster cluster, Key key, long timeoutNs) {
@@ -69,7 +65,7 @@ private final Upstream upstream;
         this.geometry = cluster.settings().geometry();
         this.key = key;
         this.nodes = new Inquiry(host, cluster, key, timeoutNs);
-this.upstream = nodes.upstream;
+        this.upstream = nodes.upstream;
         this.ring = new Ring(host.memory().allocate(STRIDES_AHEAD * geometry.strideBytes()));
         this.scratch = host.memory().allocate(geometry.strideBytes());
     }
@@ -88,7 +84,7 @@ this.upstream = nodes.upstream;
         Place _ = seek(From.LIVE);
         upstream.diagnosis().requireSameSegments();
         History history = nodes.history(leader.history());
-require(history != null, "No node supplies the stream");
+        require(history != null, "No node supplies the stream");
         cut = new Cut(leader.streamId(), history, history.offsetOf(leader.commit()));
         return cut;
     }
@@ -116,9 +112,11 @@ require(history != null, "No node supplies the stream");
     /** As {@link #seal}, but empty as soon as a majority has answered without it. */
     Optional<SegmentDigest> findSeal(long segment) {
         Membership members = new Membership(cluster.memberList());
-IntPredicate hasAnswered = slot -> nodes.answers.values().stream().anyMatch(node -> node.slot() == slot && node.asked() == segment);
-Optional<ArchiveStatus> any = ask(node -> hasSeal(node, segment) || members.hasMajorityThat(hasAnswered), segment);
-require(any.isPresent(), "No majority answered");
+        IntPredicate hasAnswered = slot ->
+                nodes.answers.values().stream().anyMatch(node -> node.slot() == slot && node.asked() == segment);
+        Optional<ArchiveStatus> any =
+                ask(node -> hasSeal(node, segment) || members.hasMajorityThat(hasAnswered), segment);
+        require(any.isPresent(), "No majority answered");
         return nodes.answers.values().stream()
                 .filter(node -> hasSeal(node, segment))
                 .findFirst()
@@ -149,8 +147,8 @@ require(any.isPresent(), "No majority answered");
         long limit = Math.min(stride + ring.capacity(), Math.min(segmentEnd, cut.end()));
         for (int attempt = 0; attempt < cluster.ids().size(); attempt++) {
             boolean hasCome = nodes.receive(nextStride, limit);
-upstream.diagnosis().requireSameStrides();
-if (!hasCome) {
+            upstream.diagnosis().requireSameStrides();
+            if (!hasCome) {
                 break;
             }
             ring.get(stride, into, 0, bytes);
@@ -171,8 +169,7 @@ if (!hasCome) {
 
     /** Whether the nodes have a cold tier, whatever this tool's cluster file says. */
     boolean hasColdTier() {
-        ArchiveStatus any = ask(this::isVoter, -1)
-                .orElseThrow(() -> failure("No node answered"));
+        ArchiveStatus any = ask(this::isVoter, -1).orElseThrow(() -> failure("No node answered"));
         return cluster.settings().cold().exists() || any.storeGeneration() > 0;
     }
 
@@ -183,7 +180,8 @@ if (!hasCome) {
                         node -> isVoter(node)
                                 && node.confirmation().end() >= cut.end()
                                 && node.confirmation().ageNs() <= nodes.nowNs() - beganNs,
-                        () -> nodes.archives.askToStore(cut.streamId(), cut.history().id(), cut.end()))
+                        () -> nodes.archives.askToStore(
+                                cut.streamId(), cut.history().id(), cut.end()))
                 .isPresent();
     }
 
@@ -214,10 +212,10 @@ if (!hasCome) {
     }
 
     private Optional<ArchiveStatus> ask(Predicate<ArchiveStatus> test, long segment) {
-return ask(test, () -> nodes.archives.ask(segment, -1, cut.streamId()));
-}
+        return ask(test, () -> nodes.archives.ask(segment, -1, cut.streamId()));
+    }
 
-/** The first fresh answer, from a node of the cut's history, that passes the test. */
+    /** The first fresh answer, from a node of the cut's history, that passes the test. */
     private Optional<ArchiveStatus> ask(Predicate<ArchiveStatus> test, Runnable question) {
         Predicate<ArchiveStatus> counts =
                 test.and(node -> node.history() == cut.history().id());
@@ -225,7 +223,6 @@ return ask(test, () -> nodes.archives.ask(segment, -1, cut.streamId()));
         nodes.await(() -> nodes.answers.values().stream().anyMatch(counts), question);
         return nodes.answers.values().stream().filter(counts).findFirst();
     }
-
 
     private static void require(boolean condition, String whatFailed) {
         if (!condition) {
@@ -243,5 +240,4 @@ return ask(test, () -> nodes.archives.ask(segment, -1, cut.streamId()));
                 + " is missing on every node within reach, and `kestrel verify` says how much is; if that is lost for good,"
                 + " back up what follows it to a new folder, with --start.");
     }
-
 }

@@ -1,12 +1,7 @@
 package io.kestrel.server.integrity;
 
-import io.kestrel.transport.Network;
-import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.server.replica.NodeStorage;
-import io.kestrel.server.retention.PeerArchives;
-import io.kestrel.archive.ReadGate;
-import io.kestrel.log.TermBuffers;
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
@@ -16,6 +11,11 @@ import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.retention.PeerArchives;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -35,10 +35,10 @@ public final class Backfill implements AutoCloseable {
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final NodeContext node;
-private final Network network;
-private final TermBuffers terms;
-private final PeerArchives peers;
-private final Segments segments;
+    private final Network network;
+    private final TermBuffers terms;
+    private final PeerArchives peers;
+    private final Segments segments;
     private final Geometry geometry;
     private final Retention retention;
     private final StreamReader reader;
@@ -65,14 +65,14 @@ private final Segments segments;
     private long deadlineNs;
 
     public Backfill(NodeContext node, Network network, NodeStorage storage, Retention retention, PeerArchives peers) {
-this.node = node;
-this.network = network;
-this.terms = storage.terms;
-this.peers = peers;
-this.segments = storage.segments;
-this.geometry = segments.geometry();
-this.retention = retention;
-this.reader = storage.ownReader(ReadGate.OPEN);
+        this.node = node;
+        this.network = network;
+        this.terms = storage.terms;
+        this.peers = peers;
+        this.segments = storage.segments;
+        this.geometry = segments.geometry();
+        this.retention = retention;
+        this.reader = storage.ownReader(ReadGate.OPEN);
         this.chain = new Chain(geometry);
         this.check = new Chain(geometry);
         this.stride = node.host().memory().allocate(geometry.strideBytes());
@@ -167,19 +167,20 @@ this.reader = storage.ownReader(ReadGate.OPEN);
     private boolean fetch(long at, long nowNs) {
         if (upstream == null) {
             check.startAt(at);
-            if (aside != null && aside.read(at, stride, stride.capacity()) && check.extendThrough(stride, 0, stride.capacity())) {
+            if (aside != null
+                    && aside.read(at, stride, stride.capacity())
+                    && check.extendThrough(stride, 0, stride.capacity())) {
                 return true;
             }
             upstream = node.peerUpstream(network);
-upstream.keepTo(terms.historyId());
-upstream.keepToStream(terms.streamId());
+            upstream.keepTo(terms.historyId());
+            upstream.keepToStream(terms.streamId());
             upstream.follow(ring, at, nowNs);
             deadlineNs = nowNs + PATIENCE_NS;
         }
         upstream.poll(at + stride.capacity(), nowNs);
         return upstream.received() == at + stride.capacity();
     }
-
 
     private boolean giveUp(long nowNs) {
         close();

@@ -1,17 +1,13 @@
 package io.kestrel.server.integrity;
 
-import io.kestrel.archive.DiskWriter;
-import io.kestrel.transport.Network;
-import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.server.replica.NodeStorage;
-import io.kestrel.server.disk.ReadClass;
-import io.kestrel.archive.SegmentDigester;
 import io.kestrel.archive.DigestVerifier;
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.HintFile;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.RecordType;
 import io.kestrel.archive.RepairCheck;
+import io.kestrel.archive.SegmentDigester;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideSet;
@@ -19,7 +15,11 @@ import io.kestrel.client.feed.Upstream;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.disk.ReadClass;
+import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
 import java.util.concurrent.TimeUnit;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -43,9 +43,9 @@ public final class Scrubber {
     private static final long SAVE_GAP_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final NodeContext node;
-private final Network network;
-private final DiskWriter writer;
-private final ReadGate scrubGate;
+    private final Network network;
+    private final DiskWriter writer;
+    private final ReadGate scrubGate;
     private final ReadGate rereadGate;
     private final DiskRereads rereads;
     private final Segments segments;
@@ -85,19 +85,25 @@ private final ReadGate scrubGate;
     /** The last that was asked for out of turn, as the newest damage. */
     private long newestAsked = -1;
 
-    public Scrubber(NodeContext node, Network network, NodeStorage storage, DiskWriter writer, SegmentDigester digester, DiskRereads rereads) {
-Host host = node.host();
-long bytesPerSecond = node.settings().scrubBytesPerSecond();
-this.node = node;
-this.network = network;
-this.writer = writer;
-this.rereads = rereads;
-this.segments = storage.segments;
-this.terms = storage.terms;
-this.scrubGate = storage.scheduler.gate(ReadClass.SCRUB, network);
-this.rereadGate = storage.scheduler.gate(ReadClass.REPLAY, network);
-this.digestVerifier = new DigestVerifier(segments, digester, host.memory(), network::giveWay);
-this.repairCheck = new RepairCheck(segments, terms, host.memory());
+    public Scrubber(
+            NodeContext node,
+            Network network,
+            NodeStorage storage,
+            DiskWriter writer,
+            SegmentDigester digester,
+            DiskRereads rereads) {
+        Host host = node.host();
+        long bytesPerSecond = node.settings().scrubBytesPerSecond();
+        this.node = node;
+        this.network = network;
+        this.writer = writer;
+        this.rereads = rereads;
+        this.segments = storage.segments;
+        this.terms = storage.terms;
+        this.scrubGate = storage.scheduler.gate(ReadClass.SCRUB, network);
+        this.rereadGate = storage.scheduler.gate(ReadClass.REPLAY, network);
+        this.digestVerifier = new DigestVerifier(segments, digester, host.memory(), network::giveWay);
+        this.repairCheck = new RepairCheck(segments, terms, host.memory());
         this.geometry = segments.geometry();
         this.reader = storage.ownReader(ReadGate.OPEN);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
@@ -364,6 +370,7 @@ this.repairCheck = new RepairCheck(segments, terms, host.memory());
             return null;
         }
         long bytes = run.end() - run.start();
-        return geometry.strideStart(run.start() + Math.clamp(node.host().random().nextLong(-bytes, 2 * bytes), 0, bytes - 1));
+        return geometry.strideStart(
+                run.start() + Math.clamp(node.host().random().nextLong(-bytes, 2 * bytes), 0, bytes - 1));
     }
 }

@@ -40,8 +40,9 @@ final class DistinctStores {
         marks = readMarks();
         int repeated = firstRepeated(marks);
         if (repeated >= 0) {
-            throw Store.failure("the cold store " + stores.get(repeated).location() + " has the same object named " + NAME
-                    + " as an earlier one, so the two may be one place; check their mounts, and that the voters can write to both");
+            throw Store.failure(
+                    "the cold store " + stores.get(repeated).location() + " has the same object named " + NAME
+                            + " as an earlier one, so the two may be one place; check their mounts, and that the voters can write to both");
         }
         if (!marks.contains(NO_MARK)) {
             distinctMarks = marks;

@@ -43,7 +43,6 @@ public final class StoreClaims {
         public static final Heir NONE = new Heir(0, false);
     }
 
-
     /**
      * Before {@code format}: throws if a store belongs to a stream already.
      *

@@ -293,7 +293,8 @@ public final class StoreGuard {
                 && !isCleared
                 && !name.startsWith(StoreInUseCheck.NAME)
                 && !name.equals(StoredHistories.recordName(history().id()))) {
-            throw Store.failure("this node only reads the cold store until it knows that no other copy of the cluster uses it");
+            throw Store.failure(
+                    "this node only reads the cold store until it knows that no other copy of the cluster uses it");
         }
     }
 

@@ -84,7 +84,9 @@ final class ColdRestore {
                         ahead,
                         ahead.equals(LogEnd.EMPTY) ? findHoles(cold) : Set.of());
             }
-            cold.stored.requireSignatures(ColdAccess.signers(node.key(), replicatedState::streamId), node.host().memory());
+            cold.stored.requireSignatures(
+                    ColdAccess.signers(node.key(), replicatedState::streamId),
+                    node.host().memory());
         }
         markStoresThatAreBehind(cold);
         boolean hasIt = cold.end() == 0

@@ -34,9 +34,8 @@ public final class RetentionGrace {
     private long retentionNs;
 
     /** @param isFounding the node starts a new stream, and so has no earlier retention */
-    public RetentionGrace(
-            NodeContext node, MajorityRetention majority, Segments segments, boolean isFounding) {
-Disk disk = segments.smallFiles().disk();
+    public RetentionGrace(NodeContext node, MajorityRetention majority, Segments segments, boolean isFounding) {
+        Disk disk = segments.smallFiles().disk();
         this.node = node;
         this.majority = majority;
         this.record = segments.hintFile(RETENTION);

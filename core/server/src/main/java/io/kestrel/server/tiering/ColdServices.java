@@ -227,7 +227,7 @@ public final class ColdServices implements Retention.Custody {
 
     /** The start of the segment after the oldest one in any tier, or null. */
     public SegmentStart secondSegmentStart(Retention onDisk) {
-return tier == null ? onDisk.secondSegmentStart() : tier.secondSegmentStart();
+        return tier == null ? onDisk.secondSegmentStart() : tier.secondSegmentStart();
     }
 
     /** See {@link TailSchedule#flush}. */

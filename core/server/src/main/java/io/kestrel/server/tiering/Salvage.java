@@ -37,8 +37,7 @@ final class Salvage {
      */
     Strides complete(long segment, long committedEnd, Strides file, UnsafeBuffer buffer) {
         int strideBytes = buffer.capacity();
-        List<Long> all = job.node.geometry().stridesOf(segment).boxed()
-                .toList();
+        List<Long> all = job.node.geometry().stridesOf(segment).boxed().toList();
         List<Long> readable =
                 all.stream().filter(at -> file.read(at, buffer) == strideBytes).toList();
         if (readable.equals(all)) {

@@ -133,7 +133,7 @@ public final class StoredRanges {
                 }
             }
             int firstEpoch = new Batch().wrapHolding(bytes, from).epoch();
-return new Digest(end, hasher.hash(bytes, (int) (from - stride), (int) (end - from)), firstEpoch);
+            return new Digest(end, hasher.hash(bytes, (int) (from - stride), (int) (end - from)), firstEpoch);
         }
     }
 }

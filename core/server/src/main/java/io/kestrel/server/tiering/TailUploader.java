@@ -266,5 +266,4 @@ final class TailUploader extends ColdJob {
         }
         return isSound;
     }
-
 }
