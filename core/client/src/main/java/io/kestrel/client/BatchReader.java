@@ -9,6 +9,7 @@ import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.client.subscribe.StartLocator;
 import io.kestrel.log.Chain;
 import io.kestrel.log.From;
+import io.kestrel.log.MessagePicker;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import java.util.concurrent.TimeUnit;
@@ -114,7 +115,7 @@ final class BatchReader {
             return 0;
         }
         while (chain.position() < commit && mayGoOnFrom(start)) {
-            if (!copyAndDeliver(handler, terms, commit)) {
+            if (!pickAndDeliver(handler, commit) && !copyAndDeliver(handler, terms, commit)) {
                 boolean lapped = terms.hasLapped(chain.position());
                 if (!lapped) {
                     local.distrust(chain.position());
@@ -276,6 +277,18 @@ final class BatchReader {
         return !cursor.isClosed()
                 && chain.position() - pollStart < POLL_BYTES
                 && tick.nanoTime() - pollTickNs < POLL_NS;
+    }
+
+    /** Returns false unless the host's index has spared it the messages that it does not want. */
+    private boolean pickAndDeliver(Handler handler, long commit) {
+        MessagePicker picker = sources.filter().passesAllMessages() ? null : local.picker();
+        int bytes = picker == null ? 0 : picker.pick(chain, sources.filter(), commit);
+        if (bytes == 0 || !local.isOfOwnHistory()) {
+            return false;
+        }
+        picker.pass(chain);
+        cursor.beginBatches(picker.run, 0, bytes, handler);
+        return true;
     }
 
     /** Returns false if the next batch could not be copied whole and sound. */

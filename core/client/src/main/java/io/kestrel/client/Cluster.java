@@ -189,6 +189,11 @@ public record Cluster(
         return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".stream";
     }
 
+    /** The name of the region in which a relay keeps the index of its {@link #streamName}. */
+    public static String indexName(long feedAddress) {
+        return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".index";
+    }
+
     /** The name of the roster of those who read {@link #streamName}. */
     public static String readersName(long feedAddress) {
         return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".readers";

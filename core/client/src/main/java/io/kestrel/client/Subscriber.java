@@ -4,6 +4,7 @@ import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.status.StatusClient;
 import io.kestrel.client.subscribe.ContinuityCheck;
+import io.kestrel.client.subscribe.NapPolicy;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.client.subscribe.StartLocator;
 import io.kestrel.log.Chain;
@@ -40,8 +41,6 @@ import org.agrona.concurrent.NanoClock;
  */
 public final class Subscriber implements AutoCloseable {
 
-    private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
-    private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** Called from within {@link #poll}. It may close the subscriber, after which it is called no more, but not poll. */
@@ -105,6 +104,7 @@ public final class Subscriber implements AutoCloseable {
     private final BatchReader reader;
     private final SourceWatch sourceWatch;
     private final ReaderPauses pauses;
+    private final NapPolicy naps = new NapPolicy();
     private final Chain chain;
     private final StalenessTracker backlog;
     private final Cursor cursor;
@@ -211,6 +211,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private int cycle(Handler handler, long nowNs) {
+        naps.onPoll(nowNs);
         backlog.onPoll();
         reader.beginPoll();
         Upstream upstream = sources.upstream();
@@ -446,7 +447,7 @@ public final class Subscriber implements AutoCloseable {
     public long patienceNs() {
         long nowNs = clock.nanoTime();
         if (local.terms() != null) {
-            return Math.clamp(reader.idleNs(nowNs) / 8, MIN_NAP_NS, MAX_NAP_NS);
+            return naps.napNs(local.terms().commit(), reader.idleNs(nowNs), nowNs);
         }
         Upstream upstream = sources.upstream();
         long dueNs = upstream == null ? Long.MAX_VALUE : upstream.dueNs();

@@ -47,6 +47,17 @@ public final class Chain {
         messages = 0;
     }
 
+    /** Moves past batches that another chain has verified, of which the last had that checksum. */
+    void skipTo(long end, int lastCrc) {
+        position = end;
+        crc = lastCrc;
+    }
+
+    /** Whether it has passed a batch, and the last had that checksum. */
+    boolean endsWith(int lastCrc) {
+        return anchored && crc == lastCrc;
+    }
+
     /** Goes back to just before a batch that this chain has passed. Time stays, as it must never go back. */
     public void rewindTo(Batch first) {
         position = first.position();

@@ -125,6 +125,16 @@ public final class Filter {
         return passesAllMessages || topics.contains(topic) || clients.contains(client);
     }
 
+    /** All that a {@link TermIndex} says of whom a message is for. */
+    static int tag(int client, long topic) {
+        return Ranges.hash(client) << Ranges.HASH_BITS | Ranges.hash(topic);
+    }
+
+    /** Whether it may pass a message with that tag. */
+    boolean mayPass(int tag) {
+        return passesAllMessages || (topics.sift(tag) | clients.sift(tag >>> Ranges.HASH_BITS)) != 0;
+    }
+
     /** Whether it passes every message that the other does. */
     public boolean covers(Filter other) {
         return passesAllMessages

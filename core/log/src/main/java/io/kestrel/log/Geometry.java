@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
  */
 public record Geometry(int segmentBytes, int strideBytes) {
     public static final int MAX_PAYLOAD_BYTES = 64 << 10;
-    private static final int MAX_STRIDE_BYTES = 1 << 20;
+    static final int MAX_STRIDE_BYTES = 1 << 20;
 
     public static Geometry of(int segmentBytes) {
         return new Geometry(segmentBytes, strideBytesOf(segmentBytes));

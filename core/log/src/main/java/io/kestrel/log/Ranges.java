@@ -10,12 +10,16 @@ import java.util.stream.Stream;
 public final class Ranges {
     public static final Ranges NONE = new Ranges(new long[0]);
 
-    private static final int SIEVE_BITS = 1024;
+    /** How many bits a number's {@link #hash} has. */
+    static final int HASH_BITS = 12;
+
+    private static final int SIEVE_BITS = 1 << HASH_BITS;
+    private static final long GOLDEN_RATIO = 0x9E37_79B9_7F4A_7C15L;
 
     /** The first and last number of each range. The ranges are in order, and no two touch. */
     private final long[] bounds;
 
-    /** A Bloom filter whose one hash is a number's low bits. It spares the search for most numbers that a small set lacks, and passes all for a large set. */
+    /** A Bloom filter with one hash. It spares the search for most numbers that a small set lacks, and passes all for a large set. */
     private final long[] sieve = new long[SIEVE_BITS / Long.SIZE];
 
     private Ranges(long[] bounds) {
@@ -23,7 +27,8 @@ public final class Ranges {
         long room = SIEVE_BITS;
         for (int range = 0; range < count() && room > 0; range++) {
             for (long step = last(range) - first(range); step >= 0 && room > 0; step--, room--) {
-                sieve[wordOf(first(range) + step)] |= 1L << first(range) + step;
+                int hash = hash(first(range) + step);
+                sieve[hash / Long.SIZE] |= 1L << hash;
             }
         }
         if (room == 0) {
@@ -91,7 +96,7 @@ public final class Ranges {
     }
 
     public boolean contains(long number) {
-        return (sieve[wordOf(number)] & 1L << number) != 0 && containsRange(number, number);
+        return sift(hash(number)) != 0 && containsRange(number, number);
     }
 
     public boolean containsAll(Ranges other) {
@@ -99,8 +104,14 @@ public final class Ranges {
                 .allMatch(range -> containsRange(other.first(range), other.last(range)));
     }
 
-    private static int wordOf(long number) {
-        return ((int) number & SIEVE_BITS - 1) / Long.SIZE;
+    /** Fibonacci hashing, which spreads both consecutive numbers and names that are packed into one. Shared memory holds these. */
+    static int hash(long number) {
+        return (int) (number * GOLDEN_RATIO >>> Long.SIZE - HASH_BITS);
+    }
+
+    /** 1 if it may contain a number whose hash is in those low bits, and otherwise 0. */
+    long sift(int bits) {
+        return sieve[(bits & SIEVE_BITS - 1) / Long.SIZE] >>> bits & 1;
     }
 
     private boolean containsRange(long first, long last) {

@@ -184,6 +184,11 @@ public final class TermBuffers {
             return false;
         }
         ring.get(position, into, at, length);
+        return hasKept(position);
+    }
+
+    /** Whether all that this thread has read of the ring from that position on was still there. */
+    boolean hasKept(long position) {
         VarHandle.loadLoadFence();
         return position >= floor();
     }

@@ -5,8 +5,10 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
+import io.kestrel.log.MessagePicker;
 import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.log.TermIndex;
 import io.kestrel.transport.Host;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -41,6 +43,11 @@ public final class LocalStream implements AutoCloseable {
     private final HedgeDelay hedgeDelay = new HedgeDelay();
     private Memory.Region region;
     private TermBuffers terms;
+    /** Null once the index has been looked for. */
+    private String indexName;
+
+    private Memory.Region index;
+    private MessagePicker picker;
     /** The ID of the reader's history. */
     private long history;
 
@@ -125,6 +132,7 @@ public final class LocalStream implements AutoCloseable {
                 retryDueNs = Long.MIN_VALUE;
                 tendedNs = nowNs;
                 pulseMissedNs = Long.MAX_VALUE;
+                indexName = Cluster.indexName(host.current(feed));
                 page.offerTo(host.current(feed), nowNs);
                 page.setPosition(position, nowNs);
                 return true;
@@ -159,6 +167,17 @@ public final class LocalStream implements AutoCloseable {
             }
         }
         return (int) (chain.position() - start);
+    }
+
+    /** Null unless the writer of the attached buffers keeps an index. */
+    public MessagePicker picker() {
+        if (indexName != null) {
+            index = tryOpen(host.memory(), indexName);
+            boolean fits = index != null && index.buffer().capacity() == TermIndex.regionBytes(terms);
+            picker = fits ? new MessagePicker(terms, index.buffer(), geometry) : null;
+            indexName = null;
+        }
+        return picker;
     }
 
     /** Lets the operator see that the reader has handled all before that position. */
@@ -208,8 +227,13 @@ public final class LocalStream implements AutoCloseable {
         if (region != null) {
             region.close();
         }
+        if (index != null) {
+            index.close();
+        }
         region = null;
         terms = null;
+        index = null;
+        picker = null;
     }
 
     private boolean canServe(long position, boolean isDesperate, long nowNs) {

@@ -108,6 +108,9 @@ public final class Relay implements AutoCloseable {
             SharedStream stream = new SharedStream(host.memory(), settings, listenAddress);
             resources.add(stream::close);
             this.terms = stream.terms;
+            SharedIndex index =
+                    new SharedIndex(host.memory(), Cluster.indexName(listenAddress), terms, settings.geometry());
+            resources.add(index::close);
             this.readers = new ReaderCensus(host, stream);
             replicatedState = new ReplicatedState(cluster.id(), settings.geometry());
             replicatedState.revokedKeys().followRenewals(Key::serialOf, LongUnaryOperator.identity());
@@ -159,7 +162,7 @@ public final class Relay implements AutoCloseable {
             workers.add(archive.addThread(resources.network()));
             workers.addAll(senders);
             workers.add(new RelayReceiver(
-                    host, settings, network, upstream, terms, replicatedState, new RelayFeeds(senders)));
+                    host, settings, network, upstream, terms, index, replicatedState, new RelayFeeds(senders)));
             Network sweepNetwork = resources.network();
             Sweeper sweeper = new Sweeper(
                     host, sweepNetwork, settings.geometry(), listenAddress, terms, counters, (ring, start) -> {

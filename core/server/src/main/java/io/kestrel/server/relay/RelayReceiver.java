@@ -45,6 +45,7 @@ final class RelayReceiver implements Worker {
     private final Network network;
     private final Upstream upstream;
     private final TermBuffers terms;
+    private final SharedIndex index;
     private final ReplicatedState replicatedState;
     private final RelayFeeds feeds;
     private final Geometry geometry;
@@ -77,6 +78,7 @@ final class RelayReceiver implements Worker {
             Network network,
             Upstream upstream,
             TermBuffers terms,
+            SharedIndex index,
             ReplicatedState replicatedState,
             RelayFeeds feeds) {
         this.clock = host.clock();
@@ -86,6 +88,7 @@ final class RelayReceiver implements Worker {
         this.network = network;
         this.upstream = upstream;
         this.terms = terms;
+        this.index = index;
         this.replicatedState = replicatedState;
         this.feeds = feeds;
         this.geometry = settings.geometry();
@@ -260,6 +263,7 @@ final class RelayReceiver implements Worker {
 
             terms.publish(chain.position());
             feeds.onPublished();
+            index.update();
             grewNs = clock.nanoTime();
             unjoinedSinceNs = NEVER;
         }
