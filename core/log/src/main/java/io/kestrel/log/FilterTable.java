@@ -17,36 +17,36 @@ public final class FilterTable {
 
     private static final int[] NOBODY = {};
 
-    private final Long2ObjectHashMap<int[]> byTopic = new Long2ObjectHashMap<>();
-    private final Long2ObjectHashMap<int[]> byClient = new Long2ObjectHashMap<>();
+    private final Lists byTopic = new Lists();
+    private final Lists byClient = new Lists();
     private final IntArrayList broad = new IntArrayList();
     /** By reader; null for a number that is not in use. */
     private Filter[] filters = {};
 
+    private int[] merged = {};
     private int[] matches = {};
-    private int entries;
 
     public void add(int reader, Filter filter) {
         if (reader >= filters.length) {
             filters = Arrays.copyOf(filters, 2 * reader + 1);
-            matches = Arrays.copyOf(matches, filters.length);
+            merged = new int[filters.length];
         }
         Invariant.requireEqual(filters[reader] == null ? 0 : 1, 0, "a reader is in a table of filters only once");
         filters[reader] = filter;
         double span = span(filter.topics()) + span(filter.clients());
-        if (filter.passesAllMessages() || span > Math.min(2 * Filter.MAX_RANGES, MAX_ENTRIES - entries)) {
+        if (filter.passesAllMessages() || span > Math.min(2 * Filter.MAX_RANGES, MAX_ENTRIES - byTopic.entries - byClient.entries)) {
             broad.addInt(reader);
         } else {
-            forEach(filter.topics(), topic -> list(byTopic, topic, reader));
-            forEach(filter.clients(), client -> list(byClient, client, reader));
+            forEach(filter.topics(), topic -> byTopic.add(topic, reader));
+            forEach(filter.clients(), client -> byClient.add(client, reader));
         }
     }
 
     /** The reader must have been added. */
     public void remove(int reader) {
         if (!broad.removeInt(reader)) {
-            forEach(filters[reader].topics(), topic -> unlist(byTopic, topic, reader));
-            forEach(filters[reader].clients(), client -> unlist(byClient, client, reader));
+            forEach(filters[reader].topics(), topic -> byTopic.remove(topic, reader));
+            forEach(filters[reader].clients(), client -> byClient.remove(client, reader));
         }
         filters[reader] = null;
     }
@@ -58,10 +58,15 @@ public final class FilterTable {
      * @param topic may be {@link Topic#NONE}
      */
     public int match(int client, long topic) {
-        int[] ofTopic = byTopic.getOrDefault(topic, NOBODY);
+        int[] ofTopic = byTopic.get(topic);
         int count = ofTopic.length;
+        if (byClient.entries == 0 && broad.isEmpty()) {
+            matches = ofTopic;
+            return count;
+        }
+        matches = merged;
         System.arraycopy(ofTopic, 0, matches, 0, count);
-        for (int reader : byClient.isEmpty() ? NOBODY : byClient.getOrDefault(client, NOBODY)) {
+        for (int reader : byClient.get(client)) {
             if (!filters[reader].topics().contains(topic)) {
                 matches[count++] = reader;
             }
@@ -79,23 +84,6 @@ public final class FilterTable {
         return matches[index];
     }
 
-    private void list(Long2ObjectHashMap<int[]> lists, long number, int reader) {
-        int[] readers = lists.getOrDefault(number, NOBODY);
-        int[] longer = Arrays.copyOf(readers, readers.length + 1);
-        longer[readers.length] = reader;
-        lists.put(number, longer);
-        entries++;
-    }
-
-    private void unlist(Long2ObjectHashMap<int[]> lists, long number, int reader) {
-        int[] others =
-                Arrays.stream(lists.remove(number)).filter(it -> it != reader).toArray();
-        if (others.length > 0) {
-            lists.put(number, others);
-        }
-        entries--;
-    }
-
     /** How many numbers there are. A long could overflow. */
     private static double span(Ranges ranges) {
         double numbers = ranges.count();
@@ -109,6 +97,47 @@ public final class FilterTable {
         for (int range = 0; range < ranges.count(); range++) {
             for (long step = 0; step <= ranges.last(range) - ranges.first(range); step++) {
                 action.accept(ranges.first(range) + step);
+            }
+        }
+    }
+
+    /** A list of readers for each number. The lists are replaced and never changed. Small numbers index an array, as probing a map mispredicts a branch. */
+    private static final class Lists {
+        private static final int MAX_SMALL = 1 << 16;
+
+        private final Long2ObjectHashMap<int[]> large = new Long2ObjectHashMap<>();
+        private int[][] small = {};
+        int entries;
+
+        int[] get(long number) {
+            int[] readers = number >= 0 && number < small.length ? small[(int) number] : large.get(number);
+            return readers == null ? NOBODY : readers;
+        }
+
+        void add(long number, int reader) {
+            int[] longer = Arrays.copyOf(get(number), get(number).length + 1);
+            longer[longer.length - 1] = reader;
+            put(number, longer);
+            entries++;
+        }
+
+        void remove(long number, int reader) {
+            put(number, Arrays.stream(get(number)).filter(it -> it != reader).toArray());
+            entries--;
+        }
+
+        private void put(long number, int[] readers) {
+            if (number < MAX_SMALL) {
+                if (number >= small.length) {
+                    int before = small.length;
+                    small = Arrays.copyOf(small, (int) Math.min(MAX_SMALL, 2 * number + 1));
+                    Arrays.fill(small, before, small.length, NOBODY);
+                }
+                small[(int) number] = readers;
+            } else if (readers.length > 0) {
+                large.put(number, readers);
+            } else {
+                large.remove(number);
             }
         }
     }
