@@ -18,6 +18,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * during the handler's call.
  */
 public final class Block {
+    /** Its last message, if it has any. */
+    final LastEntry lastEntry = new LastEntry();
+
     private final BatchRun frames = new BatchRun();
     private final Cursor cursor = new Cursor(From.START, Filter.ALL, null);
     /** The batches. They are in an array, because the JDK checksums one in place. */
@@ -107,9 +110,11 @@ public final class Block {
         Invariant.requireAtLeast(start, runStart, "a member's blocks have no gap");
         messages = 0;
         for (frames.wrap(run, 0, run.capacity()); frames.nextBatch(); ) {
+            long shift = history.shiftAt(frames.batchPosition());
             while (frames.nextFrame()) {
-                if (Frame.isMessage(frames.type()) && frames.framePosition() >= start && messages++ == 0) {
-                    firstMessage = frames.framePosition();
+                if (Frame.isMessage(frames.type()) && frames.framePosition() >= start) {
+                    firstMessage = messages++ == 0 ? frames.framePosition() : firstMessage;
+                    lastEntry.note(frames, shift);
                 }
             }
         }

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.subscribe.StalenessTracker;
+import io.kestrel.log.Filter;
 import io.kestrel.log.FilterTable;
 import io.kestrel.log.From;
 import java.util.Arrays;
@@ -75,6 +76,11 @@ final class GroupReader implements Subscriber.Handler {
     /** It starts at a time that it has not yet seen pass, so its position does not say where its members start. */
     private boolean awaitsTime;
 
+    /** Whether it has ever had a member that needs these one by one. */
+    private boolean wantsMessages;
+
+    private boolean wantsEvents;
+
     private boolean hasPolled;
     private boolean wasLive;
     private long seenTick;
@@ -138,6 +144,10 @@ final class GroupReader implements Subscriber.Handler {
         member.reader = this;
         waiting.add(member);
         nextAdmission = Math.min(nextAdmission, member.position);
+        wantsMessages |= member.blockHandler == null || awaitsTime;
+        wantsEvents |= member.filter.passesEvents();
+        Filter messages = wantsMessages ? Filter.ALL : Filter.NONE;
+        subscriber.cursor().passOnly(wantsEvents ? messages.withEvents() : messages);
     }
 
     void remove(GroupMember member) {
@@ -282,7 +292,6 @@ final class GroupReader implements Subscriber.Handler {
         if (ofBlocks.length == 0 || awaitsTime) {
             return;
         }
-        LastEntry entry = subscriber.lastEntry();
         block.wrap(buffer, offset, length, subscriber.history());
         blockBacklog.readFrom(subscriber.backlog().times());
         blockBacklog.onPoll();
@@ -290,18 +299,19 @@ final class GroupReader implements Subscriber.Handler {
         for (GroupMember member : ofBlocks) {
             if (isServed(member) && member.position < end) {
                 block.startAt(member.position);
-                deliverBlock(member, entry);
+                deliverBlock(member);
             }
         }
         endSliceIfDue();
     }
 
-    private void deliverBlock(GroupMember member, LastEntry entry) {
+    private void deliverBlock(GroupMember member) {
         if (block.messages() > 0) {
             requireFresh(blockBacklog, block.firstMessage());
         }
         if (isServed(member)) {
             if (block.messages() > 0) {
+                LastEntry entry = block.lastEntry;
                 member.mark(entry.position(), entry.batchPosition(), entry.checksum());
             }
             member.position = block.nextPosition();

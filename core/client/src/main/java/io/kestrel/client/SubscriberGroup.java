@@ -400,7 +400,6 @@ public final class SubscriberGroup implements AutoCloseable {
         Filter union = Filter.covering(
                 reader.members().stream().map(member -> member.filter).toList());
         reader.subscriber.sources().askFor(readable(union, From.LIVE));
-        reader.subscriber.cursor().passOnly(union.passesEvents() ? Filter.ALL.withEvents() : Filter.ALL);
         reader.hasShrunk = false;
     }
 

@@ -1,5 +1,8 @@
 package io.kestrel.log;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -23,6 +26,7 @@ public final class Filter {
     public static final int MAX_RANGES = 10_000;
 
     private static final int MAX_RANGES_IN_TEXT = 20;
+    private static final VarHandle TAG = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
     /** Every message, and no events. */
     public static final Filter ALL = new Filter(true, Ranges.NONE, Ranges.NONE, false);
@@ -130,9 +134,17 @@ public final class Filter {
         return Ranges.hash(client) << Ranges.HASH_BITS | Ranges.hash(topic);
     }
 
-    /** Whether it may pass a message with that tag. */
-    boolean mayPass(int tag) {
-        return passesAllMessages || (topics.sift(tag) | clients.sift(tag >>> Ranges.HASH_BITS)) != 0;
+    /** Lists the ranks of the tags whose messages it may pass, and returns how many. It has no branch that depends on a tag. */
+    int sift(byte[] tags, int offset, int count, int[] ranks) {
+        long always = passesAllMessages ? 1 : 0;
+        boolean hasClients = clients.count() > 0;
+        int found = 0;
+        for (int rank = 0; rank < count; rank++) {
+            int tag = (int) TAG.get(tags, offset + rank * Integer.BYTES);
+            ranks[found] = rank;
+            found += (int) (always | topics.sift(tag) | (hasClients ? clients.sift(tag >>> Ranges.HASH_BITS) : 0));
+        }
+        return found;
     }
 
     /** Whether it passes every message that the other does. */

@@ -1,7 +1,6 @@
 package io.kestrel.log;
 
 import java.util.zip.CRC32C;
-import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -14,7 +13,10 @@ public final class MessagePicker {
     /** A reader that wants more than one message in so many is quicker with whole batches. */
     private static final int MIN_MESSAGES_PER_PICK = 4;
     /** Enough for a usual frame, wherever it starts in a cache line. */
-    private static final int PREFETCH_BYTES = 200;
+    private static final int PREFETCHED_FRAME_BYTES = 200;
+
+    private static final int PREFETCHED_RECORD_BYTES = 1024;
+    private static final int PREFETCHED_PAGES = 16;
 
     /** What {@link #pick} last made. */
     public final UnsafeBuffer run = new UnsafeBuffer(new byte[0]);
@@ -24,10 +26,14 @@ public final class MessagePicker {
     private final int pageBytes;
     private final CRC32C crc32c = new CRC32C();
     private final UnsafeBuffer record = new UnsafeBuffer(new byte[0]);
-    private final IntArrayList picks = new IntArrayList();
 
+    /** Of the present run's messages that may pass. */
+    private int[] ranks = {};
+
+    private long[] entries = {};
+    private int picks;
     private long start;
-    private long entries;
+    private long firstEntry;
     private long declinedPage = -1;
     /** How much of {@link #run} has been made, and where its last real batch ends. */
     private int made;
@@ -35,6 +41,8 @@ public final class MessagePicker {
     private int batchEnd;
     /** Keeps the loads that only warm the cache. */
     private int prefetched;
+
+    private long prefetchedEnd;
 
     public MessagePicker(TermBuffers terms, UnsafeBuffer index, Geometry geometry) {
         this.terms = terms;
@@ -50,6 +58,9 @@ public final class MessagePicker {
         long page = chain.position() & -pageBytes;
         if (page == declinedPage || commit < page + pageBytes) {
             return 0;
+        }
+        if (page >= prefetchedEnd) {
+            prefetchRuns(page, commit);
         }
         boolean isPicked = readRecord(page, chain, commit) && choose(filter) && copyPicks();
         declinedPage = isPicked ? declinedPage : page;
@@ -72,7 +83,7 @@ public final class MessagePicker {
         makeRoom(record, bytes);
         records.get(at, record, 0, Math.min(bytes, records.capacity()));
         start = record.getLong(TermIndex.START);
-        entries = at + bytes;
+        firstEntry = at + bytes;
         int crc = TermIndex.checksum(crc32c, record.byteArray(), TermIndex.MESSAGES, bytes - TermIndex.MESSAGES);
         return crc == record.getInt(TermIndex.CRC)
                 && start >= page
@@ -85,23 +96,34 @@ public final class MessagePicker {
     }
 
     private boolean choose(Filter filter) {
-        picks.clear();
         int messages = record.getInt(TermIndex.MESSAGES);
-        for (int rank = 0; rank < messages; rank++) {
-            if (filter.mayPass(record.getInt(TermIndex.TAGS + rank * TermIndex.TAG_BYTES))) {
-                if (picks.size() * MIN_MESSAGES_PER_PICK > messages) {
-                    return false;
-                }
-                picks.addInt(rank);
-            }
+        if (ranks.length < messages) {
+            ranks = new int[2 * messages];
+            entries = new long[2 * messages];
         }
-        // These loads overlap, whereas the copies would wait for one message at a time.
-        for (int i = 0; i < picks.size(); i++) {
-            long entry = entryOf(picks.getInt(i));
-            prefetched += terms.ring().prefetch(start + frameOf(entry), PREFETCH_BYTES)
-                    + terms.ring().getInt(start + batchOf(entry));
+        picks = filter.sift(record.byteArray(), TermIndex.TAGS, messages, ranks);
+        return (picks - 1) * MIN_MESSAGES_PER_PICK <= messages;
+    }
+
+    /** Touches the records and the page tables of the next runs. These loads overlap, whereas each run would wait for its own. */
+    private void prefetchRuns(long page, long commit) {
+        long end = Math.min(commit & -pageBytes, page + (long) PREFETCHED_PAGES * pageBytes);
+        for (long next = page; next < end; next += pageBytes) {
+            prefetched += terms.ring().getInt(next)
+                    + records.prefetch(next / TermIndex.STREAM_BYTES_PER_BYTE, PREFETCHED_RECORD_BYTES);
         }
-        return true;
+        prefetchedEnd = end;
+    }
+
+    private void prefetchPicks() {
+        for (int i = 0; i < picks; i++) {
+            entries[i] = entryOf(ranks[i]);
+        }
+        for (int i = 0; i < picks; i++) {
+            prefetched += terms.ring().prefetch(start + frameOf(entries[i]), PREFETCHED_FRAME_BYTES)
+                    + terms.ring().getInt(start + batchOf(entries[i]))
+                    + terms.ring().getInt(start + batchOf(entries[i]) + Batch.MESSAGES_BEFORE);
+        }
     }
 
     private boolean copyPicks() {
@@ -112,9 +134,10 @@ public final class MessagePicker {
         makeRoom(run, length + Frame.HEADER_BYTES);
         made = 0;
         batchEnd = 0;
-        for (int i = 0; i < picks.size(); i++) {
-            int rank = picks.getInt(i);
-            long entry = entryOf(rank);
+        prefetchPicks();
+        for (int i = 0; i < picks; i++) {
+            int rank = ranks[i];
+            long entry = entries[i];
             int batch = batchOf(entry);
             int frame = frameOf(entry);
             if (batch >= batchEnd) {
@@ -165,7 +188,7 @@ public final class MessagePicker {
 
     /** Four bytes at a time, since entries follow the tags at any multiple of that. */
     private long entryOf(int rank) {
-        long at = entries + (long) rank * TermIndex.ENTRY_BYTES;
+        long at = firstEntry + (long) rank * TermIndex.ENTRY_BYTES;
         return (long) records.getInt(at + Integer.BYTES) << Integer.SIZE | Integer.toUnsignedLong(records.getInt(at));
     }
 

@@ -96,7 +96,7 @@ public final class Ranges {
     }
 
     public boolean contains(long number) {
-        return sift(hash(number)) != 0 && containsRange(number, number);
+        return bounds.length > 0 && sift(hash(number)) != 0 && containsRange(number, number);
     }
 
     public boolean containsAll(Ranges other) {

@@ -58,6 +58,13 @@ abstract class Reader extends Actor {
         Machine host = venue.anyHost(random);
         From from = random.oneOf(places);
         options = options.with(anyFilter(venue));
+        RandomStream picking = venue.world.stream("reader of a relay's index");
+        if (venue.relays.length > 0 && picking.chance(0.3)) {
+            host = venue.clientHosts.getFirst();
+            // With a client ID in its filter it gets a key that may use shared memory.
+            options = new Subscriber.Options(Via.AUTO, venue.cluster.relays().subList(0, 1))
+                    .with(Filter.topic(picking.nextInt(Entry.TOPICS)).orClient(picking.nextInt(100)));
+        }
         return venue.world.stream("whether a reader is a group").chance(0.3)
                 ? new ReaderGroup(venue, host, from, options).run(options)
                 : start(venue, host, from, options);
