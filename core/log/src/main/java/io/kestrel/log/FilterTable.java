@@ -34,7 +34,8 @@ public final class FilterTable {
         Invariant.requireEqual(filters[reader] == null ? 0 : 1, 0, "a reader is in a table of filters only once");
         filters[reader] = filter;
         double span = span(filter.topics()) + span(filter.clients());
-        if (filter.passesAllMessages() || span > Math.min(2 * Filter.MAX_RANGES, MAX_ENTRIES - byTopic.entries - byClient.entries)) {
+        if (filter.passesAllMessages()
+                || span > Math.min(2 * Filter.MAX_RANGES, MAX_ENTRIES - byTopic.entries - byClient.entries)) {
             broad.addInt(reader);
         } else {
             forEach(filter.topics(), topic -> byTopic.add(topic, reader));

@@ -185,7 +185,8 @@ class TermIndexTest implements Appender.Checkpoints {
                     picker.pass(chain);
                     pickedBytes += chain.position() - at;
                     note(picker.run, bytes, at);
-                } else if (terms.copy(at, copy, 0, available) && chain.extend(copy, 0, available) == Chain.Link.JOINED) {
+                } else if (terms.copy(at, copy, 0, available)
+                        && chain.extend(copy, 0, available) == Chain.Link.JOINED) {
                     note(copy, chain.batch().length(), at);
                 } else {
                     return false;

@@ -64,8 +64,8 @@ class IndexedReadingTest extends RelayFixture {
         }
     }
 
-    private final Cluster cluster = new Cluster(
-            rig.cluster.id(), rig.cluster.nodes(), List.of(addressOn(relayHost)), rig.cluster.settings());
+    private final Cluster cluster =
+            new Cluster(rig.cluster.id(), rig.cluster.nodes(), List.of(addressOn(relayHost)), rig.cluster.settings());
     private final Memory memory = relayHost.start("scribbler").host().memory();
     private Program relay = startOnRelayHost();
     private final Taker whole = new Taker(rig.outside.start("whole"), new Subscriber.Options(Via.UDP, List.of()));

@@ -1,0 +1,27 @@
+# One index for a host's filtered readers
+
+**Problem.** A subscriber of ten topics in a process of its own took 0.17 of a core at the peak, so 100 fitted a host and the aim was 500. About half was [its naps](naps.md).
+The rest was the copy, the checksum and the walk of 2M messages a second, of which it wanted 48,000. For 500 that is 145 GB/s through the caches.
+
+**The limit.** 500 readers on 22 cores have 0.044 of a core each, or 900 ns for each message that they want.
+
+| design | verdict |
+|---|---|
+| Walk the headers in place, and copy only what is wanted | Not built. It still pulls in every cache line, and a damaged header would hide a message. |
+| A list of positions for each topic | Not built. Topics are any 63-bit numbers, and filters have ranges and client IDs. A reader would merge ten lists, and have no cheap proof that it had missed nothing. |
+| A log of index records that is written before each commit is published | Not built. It is on every message's path, a quiet stream has a record for each message, and a reader must search for its place in it. |
+| **A column of tags for each 32 KiB, at an address that follows from the position** | Built. It is written after the commit is published, and a reader that finds none reads whole batches as before. So a quiet stream's latency cannot change. |
+
+A tag is 4 bytes for a frame of 144, so a reader scans 8 MB a second in place of 290.
+
+## What keeps it safe
+
+- **A damaged tag would hide a message.** So the tags have a checksum, which every reader verifies.
+- **A damaged message must not be handed over.** Each has a check that covers its bytes, its batch's header, its place and its rank. The relay makes those from a private copy that it has verified. Otherwise damage between the two would be given a valid check.
+- **A record may outlive the bytes,** as when a relay starts again after an accepted loss. It names the checksum of its run's last batch, which is chained through all before it, and the reader compares that with the ring.
+- **Records such as a list of members** must be acted on. A run that has one is not indexed.
+- **Limited keys** never use shared memory, and the index has the ring's permissions.
+
+The picks are laid out as whole batches with `SKIPPED` frames, as a source's extracts are. So the cursor did not change, and numbers, bookmarks and notices are the same code's.
+
+The first random simulations used the index 3 times in 60 seeds: a filtered reader was seldom beside a relay with a key for shared memory. With a reader that is put there, it is 7,000 times in 150.
