@@ -40,6 +40,7 @@ public final class MessagePicker {
 
     private int batchEnd;
     /** Keeps the loads that only warm the cache. */
+    @SuppressWarnings("unused")
     private int prefetched;
 
     private long prefetchedEnd;
