@@ -27,6 +27,7 @@
     <module>adapters/feeds</module>
     <module>adapters/soupbintcp</module>
     <module>adapters/moldudp64</module>
+    <module>adapters/c-host</module>
     <module>examples</module>
     <module>cli</module>
     <module>testing/checks</module>

@@ -209,6 +209,10 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [A key writes only its own topics](keys-write-their-own-topics.md)
 - [`key revoke` fails closed](revocation-fails-closed.md)
 
+## The C client
+
+- [Two rings, and the rules of a restart](c-client.md)
+
 ## SoupBinTCP
 
 - [Feeds: one client's messages by its own numbers](feeds.md)

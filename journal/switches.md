@@ -15,6 +15,7 @@ Most switches came out of a decision that has its own entry. These had none. Non
 | `loss`, `duplication`, `reordering`, `delay`, `jitter`, `isolation_switch` | Loopback behaves as a bad network, with no privileges. | They only harm a real cluster. |
 | `Kestrel.trustOwnRelay` | A relay's SoupBinTCP readers go on while no node can vouch for that relay. | Any other program could be [fed a false stream](bugs/access-7-a-relays-key-derived-all-readers.md) by whoever holds a revoked relay key. |
 | `key rotate --without` | A rotation goes on while a node is down. | A node whose key file is two steps old hears no peer. |
+| `relay --c-socket` | C and C++ programs on its host can publish and read. | The relay is [given their keys](c-client.md), and runs a thread for each. |
 | `relay --soup` | Programs in any language can publish and read. | The protocol [sends passwords in the clear](bugs/access-9-soup-password-in-the-clear.md). |
 | `ServiceRunner.Builder.compareOnly` | A new version of a service is tried on the live stream, and cannot write to it. | Such a copy takes over from no other until it is promoted. |
 | `sim --trace` | It shows what happened in one run. | Its lines would bury a sweep's results. |

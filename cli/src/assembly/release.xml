@@ -54,6 +54,7 @@
       <includes>
         <include>kestrel</include>
         <include>*.md</include>
+        <include>c/</include>
         <include>docs/</include>
         <include>ops/</include>
         <include>examples/java.args</include>

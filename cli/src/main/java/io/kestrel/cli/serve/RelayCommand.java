@@ -1,5 +1,7 @@
 package io.kestrel.cli.serve;
 
+import io.kestrel.chost.CHost;
+import io.kestrel.chost.OwnRelay;
 import io.kestrel.cli.census.ListingService;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.doctor.AddressCheck;
@@ -116,6 +118,17 @@ public final class RelayCommand implements Runnable {
                     "The --soup-client or --mold-client is a service; send its outputs without their last 8 bytes.")
     boolean stripsTrailer;
 
+    /**
+     * Lets C and C++ programs on this host publish and read. Off, because the relay is then given their keys, and runs a thread for each. Turn it on
+     * where such programs run. See journal/c-client.md.
+     */
+    @Option(
+            names = "--c-socket",
+            paramLabel = "PATH",
+            description =
+                    "Also serve this host's C and C++ programs, at this Unix socket. Its folder must be this user's.")
+    Path cSocket;
+
     @Mixin
     Output output;
 
@@ -150,7 +163,8 @@ public final class RelayCommand implements Runnable {
                                 relay, watchdog, () -> soup == null ? 0 : soup.sessions(), Optional.ofNullable(mold)),
                         () -> watchdog.stuckThreads() == 0 && relay.isCurrent() && (mold == null || mold.isSending()),
                         ListingService.of(relay)::answer);
-                Crew crew = new Crew(workersOf(relay), cluster.settings())) {
+                Crew crew = new Crew(workersOf(relay), cluster.settings());
+                CHost _ = cSocket == null ? null : serveC(relay, address)) {
             Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);
             watchdog.watch(crew.threads());
             output.print(
@@ -176,6 +190,10 @@ public final class RelayCommand implements Runnable {
                 new Users(usersFolder == null ? options.file().resolveSibling(USERS) : usersFolder),
                 new Revocations(relay::isRevoked, relay::endPosition),
                 Optional.ofNullable(soupClient).map(client -> new Feed(client, stripsTrailer)));
+    }
+
+    private CHost serveC(Relay relay, long address) {
+        return new CHost(cSocket, new OwnRelay(address, relay::cluster, relay::endPosition, relay::isRevokedForGood));
     }
 
     private Key key() {
