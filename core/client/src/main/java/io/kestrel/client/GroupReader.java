@@ -127,7 +127,7 @@ final class GroupReader implements Subscriber.Handler {
 
     /** Whether it is polled before the others, and for as long as it likes. */
     boolean isUrgent() {
-        return !subscriber.isLocated() || (subscriber.isLive() && !isAside);
+        return subscriber.isLive() && !isAside;
     }
 
     /** A reader whose handler has just returned from a long call still counts as live, so that alone is not enough. */

@@ -245,7 +245,10 @@ public final class SubscriberGroup implements AutoCloseable {
         return new Move(member.streamId, member.history, stride, member.isLive, aside);
     }
 
-    /** New members share a search only if it begins after they have joined. Those that start live have places of their own. */
+    /**
+     * New members share a search only if it begins after they have joined. Those that start live have places of their own.
+     * A poll begins one search at most, since each holds the live members up for a millisecond or so.
+     */
     private int startReaders() {
         takeArrivals();
         if (unstarted.isEmpty()) {
@@ -255,13 +258,14 @@ public final class SubscriberGroup implements AutoCloseable {
         long searches = readers.stream()
                 .filter(reader -> !reader.subscriber.isLocated())
                 .count();
+        boolean hasStartedOne = false;
         for (var each = unstarted.entrySet().iterator(); each.hasNext(); ) {
             Map.Entry<Start, List<GroupMember>> next = each.next();
             if (next.getKey() instanceof Search search) {
-                if (searches >= (search.from.equals(From.LIVE) ? 2 * MAX_SEARCHES : MAX_SEARCHES)) {
+                if (hasStartedOne || searches >= (search.from.equals(From.LIVE) ? 2 * MAX_SEARCHES : MAX_SEARCHES)) {
                     continue;
                 }
-                searches++;
+                hasStartedOne = true;
             }
             try {
                 startReader(next.getKey(), next.getValue());
