@@ -3,12 +3,12 @@ package io.kestrel.client;
 import io.kestrel.client.Subscriber.Handler;
 import io.kestrel.client.feed.ExtractReceiver;
 import io.kestrel.client.feed.LocalStream;
+import io.kestrel.client.feed.SourceDiagnosis;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.subscribe.ContinuityCheck;
 import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.client.subscribe.StartLocator;
 import io.kestrel.log.Chain;
-import io.kestrel.log.From;
 import io.kestrel.log.MessagePicker;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
@@ -33,14 +33,8 @@ final class BatchReader {
     private final Chain chain;
     private final Cursor cursor;
     private final NanoClock tick;
-    private final From from;
-    private final Runnable onStartMoved;
+    private final SubscriberPlace place;
     private final ContinuityCheck continuityCheck = new ContinuityCheck();
-
-    /** The history has changed, and no batch of the new one has been joined to what was read before. */
-    private boolean isUnjoined;
-    /** A batch has been read, so the starting place is fixed. */
-    private boolean hasBegun;
 
     /** What a sweep held there did not verify, so the reader must get past that by itself. */
     private long sweepFailedAt = -1;
@@ -48,28 +42,14 @@ final class BatchReader {
     private long pollTickNs;
     private long busyNs;
 
-    /** @param onStartMoved called if the start of the stream has moved on between being found and being read */
-    BatchReader(
-            SubscriberSources sources,
-            Chain chain,
-            Cursor cursor,
-            NanoClock tick,
-            From from,
-            Runnable onStartMoved,
-            long nowNs) {
+    BatchReader(SubscriberSources sources, SubscriberPlace place, NanoClock tick, long nowNs) {
         this.sources = sources;
         this.local = sources.local;
-        this.chain = chain;
-        this.cursor = cursor;
+        this.chain = sources.chain;
+        this.cursor = sources.cursor;
+        this.place = place;
         this.tick = tick;
-        this.from = from;
-        this.onStartMoved = onStartMoved;
         this.busyNs = nowNs;
-    }
-
-    /** The start of the stream can expire, and a bookmark can be false, so those are fixed only by a batch. */
-    boolean isStartFixed() {
-        return (hasBegun || from.kind() != From.Kind.START) && !cursor.awaitsBookmark();
     }
 
     /** How long ago a poll last had something to do. */
@@ -83,10 +63,6 @@ final class BatchReader {
 
     void endPoll(int work, long nowNs) {
         busyNs = work > 0 ? nowNs : busyNs;
-    }
-
-    void onNewHistory(boolean isLocated) {
-        isUnjoined = isLocated;
     }
 
     int pollMemory(Handler handler, long nowNs) {
@@ -172,13 +148,10 @@ final class BatchReader {
                 continue;
             }
             Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
-            if (link == Chain.Link.BROKEN && isUnjoined) {
-                // It has read from a cluster that ran on old copies, before that found itself behind its cold tier.
-                throw StartLocator.lost(
-                        "This subscriber's position " + cursor.position(),
-                        From.position(cursor.position()),
-                        cursor.history());
-            } else if (link != Chain.Link.JOINED && upstream.isBroken(link, at)) {
+            if (link == Chain.Link.BROKEN) {
+                place.onBatchBroken();
+            }
+            if (link != Chain.Link.JOINED && upstream.isBroken(link, at)) {
                 upstream.distrust(at, nowNs);
                 if (continuityCheck.neverJoins(at, nowNs)) {
                     throw ContinuityCheck.failure(cursor.position());
@@ -187,33 +160,26 @@ final class BatchReader {
             if (link != Chain.Link.JOINED) {
                 break;
             }
-            isUnjoined = false;
-            hasBegun = true;
+            place.onBatchJoined();
             deliverFromRing(at, handler);
             work++;
         }
         if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
             cursor.noteProgress(handler, upstream.commit(), upstream.endProvenNs(), upstream.leastRoundTripNs());
         }
-        if (!cursor.isClosed()
-                && work == 0
-                && cursor.isLive()
-                && upstream.diagnosis().isOutOfReach()) {
+        boolean isStuck = work == 0 && !cursor.isClosed();
+        SourceDiagnosis diagnosis = upstream.diagnosis();
+        if (isStuck && cursor.isLive() && diagnosis.isOutOfReach()) {
             cursor.fallBehind(handler);
             return 1;
-        }
-        if (!isStartFixed() && upstream.diagnosis().goneBefore() >= 0) {
-            onStartMoved.run();
+        } else if (!place.isFixed() && diagnosis.goneBefore() >= 0) {
+            place.findAgain();
             return 1;
-        }
-        if (!cursor.isClosed() && work == 0 && upstream.diagnosis().expiredBefore() >= 0) {
-            throw new ExpiredException(
-                    cursor.history().positionOf(upstream.diagnosis().expiredBefore()), 0);
-        }
-        if (!cursor.isClosed() && work == 0 && upstream.diagnosis().isMissing()) {
+        } else if (isStuck && diagnosis.expiredBefore() >= 0) {
+            throw new ExpiredException(cursor.history().positionOf(diagnosis.expiredBefore()), 0);
+        } else if (isStuck && diagnosis.isMissing()) {
             throw StartLocator.missing("The stream after position " + cursor.position());
-        }
-        if (!cursor.isClosed() && work == 0 && isServedAnotherStream(upstream, nowNs)) {
+        } else if (isStuck && isServedAnotherStream(upstream, nowNs)) {
             throw ContinuityCheck.failure(cursor.position());
         }
         return work;
@@ -250,8 +216,7 @@ final class BatchReader {
             return;
         }
 
-        isUnjoined = false;
-        hasBegun = true;
+        place.onBatchJoined();
         if (hasBatch) {
             deliverFromRing(at, handler);
         }
@@ -297,8 +262,7 @@ final class BatchReader {
         if (bytes == 0) {
             return false;
         }
-        isUnjoined = false;
-        hasBegun = true;
+        place.onBatchJoined();
         cursor.beginBatches(local.copy, 0, bytes, handler);
         return true;
     }

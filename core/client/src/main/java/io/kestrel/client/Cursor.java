@@ -25,11 +25,11 @@ final class Cursor {
     }
 
     final LastEntry lastEntry = new LastEntry();
+    final StalenessTracker backlog;
 
     private final BatchRun frames = new BatchRun();
     private final long earliestNs;
     private final Message message = new Message(frames);
-    private final StalenessTracker backlog;
 
     private Filter filter;
     private boolean isFiltered;

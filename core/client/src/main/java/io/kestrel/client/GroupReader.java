@@ -104,8 +104,8 @@ final class GroupReader implements Subscriber.Handler {
         this.harmfulLagNs = SubscriberGroup.harmfulLagNs(cluster);
         this.harmfulLagBytes = cluster.settings().segmentBytes() / 2;
         this.onLeft = onLeft;
-        this.blockBacklog = subscriber.backlog().downstream();
-        subscriber.cursor().tellRunsTo(this::onRun);
+        this.blockBacklog = subscriber.cursor.backlog.downstream();
+        subscriber.cursor.tellRunsTo(this::onRun);
     }
 
     long passed() {
@@ -122,7 +122,7 @@ final class GroupReader implements Subscriber.Handler {
                 && !isAside
                 && !awaitsTime
                 && subscriber.isLocated()
-                && !subscriber.cursor().isInBatch();
+                && !subscriber.cursor.isInBatch();
     }
 
     /** Whether it is polled before the others, and for as long as it likes. */
@@ -147,12 +147,12 @@ final class GroupReader implements Subscriber.Handler {
         wantsMessages |= member.blockHandler == null || awaitsTime;
         wantsEvents |= member.filter.passesEvents();
         Filter messages = wantsMessages ? Filter.ALL : Filter.NONE;
-        subscriber.cursor().passOnly(wantsEvents ? messages.withEvents() : messages);
+        subscriber.cursor.passOnly(wantsEvents ? messages.withEvents() : messages);
     }
 
     void remove(GroupMember member) {
         member.position = awaitsTime ? GroupMember.UNPLACED : member.position();
-        member.waitedNs = subscriber.sourceWatch().waitedNs();
+        member.waitedNs = subscriber.sourceWatch.waitedNs();
         member.reader = null;
         hasShrunk = true;
         if (member.slot < 0) {
@@ -166,7 +166,7 @@ final class GroupReader implements Subscriber.Handler {
         } else {
             table.remove(member.slot);
         }
-        member.history = subscriber.history();
+        member.history = subscriber.cursor.history();
         bySlot[member.slot] = null;
         member.slot = -1;
         admitted--;
@@ -215,7 +215,7 @@ final class GroupReader implements Subscriber.Handler {
         message.decode();
         reach(message.position());
         if (admitted > ofBlocks.length) {
-            LastEntry entry = subscriber.lastEntry();
+            LastEntry entry = subscriber.cursor.lastEntry;
             long end = message.nextPosition();
             long batch = entry.batchPosition();
             long checksum = entry.checksum();
@@ -233,10 +233,10 @@ final class GroupReader implements Subscriber.Handler {
     @Override
     public void onEvent(Event event) {
         reach(event.position());
-        LastEntry entry = subscriber.lastEntry();
+        LastEntry entry = subscriber.cursor.lastEntry;
         for (GroupMember member : bySlot) {
             if (member != null && member.filter.passesEvents()) {
-                requireFresh(subscriber.backlog(), entry.batchOffset());
+                requireFresh(subscriber.cursor.backlog, entry.batchOffset());
                 call(member, handler -> {
                     member.mark(event.nextPosition(), entry.batchPosition(), entry.checksum());
                     handler.onEvent(event);
@@ -270,7 +270,7 @@ final class GroupReader implements Subscriber.Handler {
 
     private void deliver(GroupMember member, Message message, long end, long batch, long checksum) {
         if (hasTicked) {
-            requireFresh(subscriber.backlog(), subscriber.lastEntry().batchOffset());
+            requireFresh(subscriber.cursor.backlog, subscriber.cursor.lastEntry.batchOffset());
         }
         if (isServed(member)) {
             member.mark(end, batch, checksum);
@@ -292,8 +292,8 @@ final class GroupReader implements Subscriber.Handler {
         if (ofBlocks.length == 0 || awaitsTime) {
             return;
         }
-        block.wrap(buffer, offset, length, subscriber.history());
-        blockBacklog.readFrom(subscriber.backlog().times());
+        block.wrap(buffer, offset, length, subscriber.cursor.history());
+        blockBacklog.readFrom(subscriber.cursor.backlog.times());
         blockBacklog.onPoll();
         boolean _ = checkTick();
         for (GroupMember member : ofBlocks) {
@@ -340,7 +340,7 @@ final class GroupReader implements Subscriber.Handler {
     private void admitUpTo(long position) {
         while (!waiting.isEmpty() && waiting.peek().position <= position) {
             GroupMember member = waiting.peek();
-            if (member.position == GroupMember.UNPLACED || subscriber.history().offsetOf(member.position) >= 0) {
+            if (member.position == GroupMember.UNPLACED || subscriber.cursor.history().offsetOf(member.position) >= 0) {
                 admit(waiting.remove());
             } else {
                 leave(member, null);
@@ -375,7 +375,7 @@ final class GroupReader implements Subscriber.Handler {
 
     private void requireFresh(StalenessTracker backlog, long offset) {
         if (subscriber.isLive() && backlog.isStale(offset)) {
-            subscriber.cursor().fallBehind(this);
+            subscriber.cursor.fallBehind(this);
         }
     }
 

@@ -2,7 +2,6 @@ package io.kestrel.client;
 
 import io.kestrel.client.status.StatusClient;
 import java.io.UncheckedIOException;
-import java.util.function.Supplier;
 
 /** Tells a {@link Subscriber}'s handler when it has no current source that has its place, as that would otherwise look like a quiet stream. */
 final class SourceWatch implements AutoCloseable {
@@ -14,7 +13,6 @@ final class SourceWatch implements AutoCloseable {
 
     private final SubscriberSources sources;
     private final Cursor cursor;
-    private final Supplier<StatusClient> statusClients;
     private final long limitNs;
 
     private long offset = -1;
@@ -27,10 +25,9 @@ final class SourceWatch implements AutoCloseable {
     /** Asks for the members while a subscriber that is tied to some nodes has no source; otherwise null. */
     private StatusClient statusClient;
 
-    SourceWatch(SubscriberSources sources, Cursor cursor, Supplier<StatusClient> statusClients, long limitNs) {
+    SourceWatch(SubscriberSources sources, long limitNs) {
         this.sources = sources;
-        this.cursor = cursor;
-        this.statusClients = statusClients;
+        this.cursor = sources.cursor;
         this.limitNs = limitNs;
     }
 
@@ -85,7 +82,7 @@ final class SourceWatch implements AutoCloseable {
 
     private void requireMember() {
         try {
-            statusClient = statusClient == null ? statusClients.get() : statusClient;
+            statusClient = statusClient == null ? sources.statusClients.get() : statusClient;
         } catch (UncheckedIOException noSocket) {
             return;
         }

@@ -2,17 +2,11 @@ package io.kestrel.client;
 
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.Upstream;
-import io.kestrel.client.status.StatusClient;
-import io.kestrel.client.subscribe.ContinuityCheck;
 import io.kestrel.client.subscribe.NapPolicy;
 import io.kestrel.client.subscribe.StalenessTracker;
-import io.kestrel.client.subscribe.StartLocator;
-import io.kestrel.log.Chain;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
-import io.kestrel.log.History;
 import io.kestrel.log.Marker;
-import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.CloseGuard;
@@ -23,7 +17,6 @@ import io.kestrel.transport.Rejection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -96,21 +89,18 @@ public final class Subscriber implements AutoCloseable {
         }
     }
 
+    final Cursor cursor;
+    final SubscriberSources sources;
+    final SubscriberPlace place;
+    final SourceWatch sourceWatch;
+
     private final CloseGuard guard;
     private final NanoClock clock;
-    private final SubscriberStart start;
-    private final SubscriberSources sources;
     private final LocalStream local;
     private final BatchReader reader;
-    private final SourceWatch sourceWatch;
     private final ReaderPauses pauses;
     private final NapPolicy naps = new NapPolicy();
-    private final Chain chain;
     private final StalenessTracker backlog;
-    private final Cursor cursor;
-
-    private Place startPlace;
-    private boolean located;
 
     private boolean polling;
 
@@ -125,54 +115,25 @@ public final class Subscriber implements AutoCloseable {
         this.clock = host.clock();
         NanoClock tick = host.ticks().get();
         long createdNs = clock.nanoTime();
+        long behindAfterNs = cluster.settings().behindAfterNs();
         this.pauses = new ReaderPauses(createdNs);
-
-        this.chain = new Chain(cluster.settings().geometry());
-        this.backlog =
-                new StalenessTracker(host.bootClock(), tick, cluster.settings().behindAfterNs());
+        this.backlog = new StalenessTracker(host.bootClock(), tick, behindAfterNs);
         this.cursor = new Cursor(from, options.filter(), backlog);
-        this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog, ring);
+        this.sources = new SubscriberSources(host, network, cluster, key, options, cursor, ring);
         this.local = sources.local;
-        Supplier<StatusClient> statusClients = () -> new StatusClient(host, network, sources.directory.cluster(), key);
-        this.start = new SubscriberStart(
-                from,
-                options.via(),
-                sources,
-                statusClients,
-                clock,
-                this::enter,
-                place -> startAt(place, from.kind() == From.Kind.LIVE));
-        this.sourceWatch = new SourceWatch(
-                sources, cursor, statusClients, cluster.settings().behindAfterNs());
-        cursor.tellMembersTo(sources.directory);
-        this.reader = new BatchReader(sources, chain, cursor, tick, from, this::locateAgain, createdNs);
+        this.place = new SubscriberPlace(from, sources, clock);
+        this.sourceWatch = new SourceWatch(sources, behindAfterNs);
+        this.reader = new BatchReader(sources, place, tick, createdNs);
     }
 
     /** Resumes after the bookmark's message or event. A poll fails if the stream does not contain that. */
     public Subscriber(Host host, Network network, Cluster cluster, Key key, Bookmark bookmark, Options asked) {
         this(host, network, cluster, key, bookmark.from(), asked);
-        expect(bookmark);
-    }
-
-    /**
-     * Before the first poll: takes over from another subscriber of this process, with no search. Every stride starts with a batch.
-     *
-     * @param wasLive if so, it owes its handler a notice before any stale message
-     */
-    void goOnFrom(History history, long stride, long position, boolean wasLive) {
-        enter(history);
-        startAt(new Place(Place.Result.FOUND, stride, history.offsetOf(position)), wasLive);
+        place.expect(bookmark);
     }
 
     static Ring newRing(Host host, Cluster cluster) {
         return new Ring(host.memory().allocate(cluster.settings().geometry().strideBytes()));
-    }
-
-    /** Before the first poll of a subscriber that starts at {@link Bookmark#from}. */
-    void expect(Bookmark bookmark) {
-        keepToStream(bookmark.streamId());
-        cursor.expect(bookmark);
-        start.failIfAbsentWith(new UnmatchedBookmarkException(bookmark.position()));
     }
 
     /**
@@ -201,7 +162,7 @@ public final class Subscriber implements AutoCloseable {
         } finally {
             polling = false;
             // The source may have changed, and the lag may be asked for before the next poll.
-            if (located && !cursor.isClosed() && !sources.isAdrift()) {
+            if (place.isFound() && !cursor.isClosed() && !sources.isAdrift()) {
                 backlog.readFrom(
                         local.terms() != null
                                 ? local.terms().commitTimes()
@@ -218,14 +179,14 @@ public final class Subscriber implements AutoCloseable {
         if (upstream != null) {
             upstream.diagnosis().requireSameStrides();
             if (upstream.otherStream() != StreamId.UNKNOWN) {
-                turnToStream(upstream.otherStream());
+                place.turnToStream(upstream.otherStream());
             }
         }
         int work;
-        if (!cursor.isInBatch() && followHistory(nowNs)) {
+        if (!cursor.isInBatch() && place.followHistory(nowNs)) {
             work = 1;
-        } else if (!located) {
-            work = start.poll(nowNs);
+        } else if (!place.isFound()) {
+            work = place.poll(nowNs);
         } else if (cursor.isInBatch()) {
             cursor.deliver(handler);
             work = 1;
@@ -240,16 +201,16 @@ public final class Subscriber implements AutoCloseable {
         }
         reader.endPoll(work, nowNs);
         if (!cursor.isClosed()) {
-            sourceWatch.poll(handler, located, nowNs);
+            sourceWatch.poll(handler, place.isFound(), nowNs);
         }
         boolean needsAnswer = !cursor.isLive()
                 && backlog.isPause(pauses.sincePollNs(nowNs))
-                && located
+                && place.isFound()
                 && via() == Via.UDP
                 && !lacksSource();
         return pauses.isReturning(
                         cursor.isClosed() ? null : sources.upstream(),
-                        located ? chain.position() : -1,
+                        place.isFound() ? sources.chain.position() : -1,
                         needsAnswer,
                         nowNs)
                 ? Math.max(1, work)
@@ -258,7 +219,7 @@ public final class Subscriber implements AutoCloseable {
 
     /** Whether the starting place has been found, so that {@link #position} means something. */
     public boolean isLocated() {
-        return located && reader.isStartFixed();
+        return place.isFixed();
     }
 
     /** Every message before this has been delivered. A new subscriber can resume here. */
@@ -287,22 +248,6 @@ public final class Subscriber implements AutoCloseable {
     /** Only for the handler: as {@link #lagNs}, but of the message or event that it is being given. */
     public long entryAgeNs() {
         return backlog.ageNs(cursor.lastEntry.batchOffset());
-    }
-
-    Cursor cursor() {
-        return cursor;
-    }
-
-    SourceWatch sourceWatch() {
-        return sourceWatch;
-    }
-
-    SubscriberSources sources() {
-        return sources;
-    }
-
-    LastEntry lastEntry() {
-        return cursor.lastEntry;
     }
 
     /**
@@ -336,8 +281,8 @@ public final class Subscriber implements AutoCloseable {
 
     /** A marker follows the last commit, and a reader that has every message does not lag for want of that. */
     private boolean mayHaveMessageWaiting() {
-        boolean isAtBatchStart = !cursor.isInBatch() && cursor.offset() == chain.position();
-        return located && !(isAtBatchStart && backlog.bytes(cursor.offset()) <= Marker.BATCH_BYTES);
+        boolean isAtBatchStart = !cursor.isInBatch() && cursor.offset() == sources.chain.position();
+        return place.isFound() && !(isAtBatchStart && backlog.bytes(cursor.offset()) <= Marker.BATCH_BYTES);
     }
 
     /** Whether it has been level, and has not fallen behind since. */
@@ -345,22 +290,9 @@ public final class Subscriber implements AutoCloseable {
         return cursor.isLive();
     }
 
-    /** What {@link #backlog} calls that position. */
-    long offsetOf(long position) {
-        return cursor.history().offsetOf(position);
-    }
-
     /** Before the first poll: as {@link Kestrel#trustOwnRelay}. */
     void trustRelay(long address) {
         sources.trustRelay(address);
-    }
-
-    History history() {
-        return cursor.history();
-    }
-
-    StalenessTracker backlog() {
-        return backlog;
     }
 
     /** Once it has read a batch: the {@link Message#number} of the last message before {@link #position}. */
@@ -375,7 +307,7 @@ public final class Subscriber implements AutoCloseable {
 
     /** How the stream is being read at present. */
     public Via via() {
-        return located && local.terms() != null ? Via.SHM : Via.UDP;
+        return place.isFound() && local.terms() != null ? Via.SHM : Via.UDP;
     }
 
     /** What a source has claimed to be wrong with this subscriber, if any has: a hint for an error message. */
@@ -394,7 +326,7 @@ public final class Subscriber implements AutoCloseable {
 
     /** A sentence for an error message, if it has not started only because it insists on shared memory. */
     public Optional<String> whyNoSharedMemory() {
-        return located || !start.needsSharedMemory()
+        return !place.awaitsSharedMemory()
                 ? Optional.empty()
                 : Optional.of(
                         "This subscriber insists on shared memory, and no node or relay on this host shares a current"
@@ -463,8 +395,7 @@ public final class Subscriber implements AutoCloseable {
     private void release() {
         if (!cursor.isClosed()) {
             cursor.close();
-            backlog.leaveSource(cursor.offset());
-            start.close();
+            place.close();
             sourceWatch.close();
             sources.close();
         }
@@ -482,66 +413,5 @@ public final class Subscriber implements AutoCloseable {
      */
     public void keepToStream(long id) {
         sources.keepToStream(id);
-    }
-
-    /** A subscriber that has no position yet may have learned the earlier stream's history from a relay, and forgets that. */
-    private void turnToStream(long id) {
-        if (located || streamId() != StreamId.UNKNOWN) {
-            sources.directory.forget();
-            throw ContinuityCheck.otherStream(streamId(), id);
-        }
-        cursor.forgetHistory();
-        start.enter(cursor.history());
-        sources.upstream().keepToStream(id);
-        sources.keepToHistory(cursor.history().id());
-    }
-
-    /** Returns whether a source has turned out to be of another history, so that reading had to begin again. */
-    private boolean followHistory(long nowNs) {
-        if (located && local.terms() != null && !local.isOfOwnHistory()) {
-            enter(local.laterHistory(nowNs));
-            sources.leaveMemory(nowNs);
-            return true;
-        }
-        Upstream upstream = sources.upstream();
-        boolean isLater = upstream != null && enter(upstream.latestHistory());
-        if (isLater && located && local.terms() == null) {
-            upstream.follow(sources.ring, chain.position(), nowNs);
-        }
-        return isLater;
-    }
-
-    /** Returns false, and does nothing, unless that history is a later one. It may be null. */
-    private boolean enter(History later) {
-        if (later == null || later.id() <= cursor.history().id()) {
-            return false;
-        }
-        if (!cursor.enter(later)) {
-            throw StartLocator.lost("This subscriber's position " + position(), From.position(position()), later);
-        }
-        reader.onNewHistory(located);
-        backlog.onNewHistory();
-        start.enter(later);
-        sources.keepToHistory(later.id());
-        return true;
-    }
-
-    /** Once it is located: as {@link Place#hasPassedTime}. */
-    boolean hasPassedTime() {
-        return startPlace.hasPassedTime();
-    }
-
-    void locateAgain() {
-        located = false;
-        start.enter(cursor.history());
-    }
-
-    private void startAt(Place place, boolean isLive) {
-        startPlace = place;
-        start.close();
-        located = true;
-        cursor.startAt(place.position(), isLive);
-        chain.startAt(place.batch());
-        local.setReadPosition(place.batch(), clock.nanoTime());
     }
 }

@@ -287,19 +287,18 @@ public final class SubscriberGroup implements AutoCloseable {
         subscriber.trustRelay(trustedRelay);
         if (start instanceof Move move) {
             subscriber.keepToStream(move.streamId);
-            subscriber.goOnFrom(move.history, move.stride, first.position, move.isLive);
+            subscriber.place.goOnFrom(move.history, move.stride, first.position, move.isLive);
             long reached =
                     members.stream().mapToLong(member -> member.position).max().orElseThrow();
             long waitedNs =
                     members.stream().mapToLong(member -> member.waitedNs).max().orElseThrow();
-            subscriber
-                    .sourceWatch()
+            subscriber.sourceWatch
                     .goOnFrom(
                             move.history.offsetOf(reached),
                             waitedNs,
                             host.clock().nanoTime());
         } else if (first.resumedFrom != null) {
-            subscriber.expect(first.resumedFrom);
+            subscriber.place.expect(first.resumedFrom);
         }
 
         GroupReader reader = new GroupReader(subscriber, from, turns, tick, cluster, this::onLeft);
@@ -343,14 +342,14 @@ public final class SubscriberGroup implements AutoCloseable {
                 }
                 target.sinceNs = Math.min(target.sinceNs, reader.sinceNs);
                 if (!covers(
-                        target.subscriber.sources().filter(),
-                        reader.subscriber.sources().filter())) {
+                        target.subscriber.sources.filter(),
+                        reader.subscriber.sources.filter())) {
                     askForUnion(target);
                 }
             }
             if (reader.isEmpty()) {
                 readers.remove(i).subscriber.close();
-                spareRings.add(reader.subscriber.sources().ring);
+                spareRings.add(reader.subscriber.sources.ring);
                 closed++;
             }
         }
@@ -367,7 +366,7 @@ public final class SubscriberGroup implements AutoCloseable {
         long reachBytes = NEAR_BYTES + (isGathering ? Math.min(GATHERING_BYTES, GATHERING_RATIO * own.lagBytes()) : 0);
         for (int i = 0; i < (own.isLive() && !isTidying ? index : readers.size()); i++) {
             Subscriber other = readers.get(i).subscriber;
-            long gapBytes = own.cursor().offset() - other.cursor().offset();
+            long gapBytes = own.cursor.offset() - other.cursor.offset();
             if (i != index
                     && readers.get(i).mayMerge()
                     && gapBytes >= 0
@@ -403,7 +402,7 @@ public final class SubscriberGroup implements AutoCloseable {
     private void askForUnion(GroupReader reader) {
         Filter union = Filter.covering(
                 reader.members().stream().map(member -> member.filter).toList());
-        reader.subscriber.sources().askFor(readable(union, From.LIVE));
+        reader.subscriber.sources.askFor(readable(union, From.LIVE));
         reader.hasShrunk = false;
     }
 

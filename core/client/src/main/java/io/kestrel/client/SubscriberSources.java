@@ -3,8 +3,8 @@ package io.kestrel.client;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.members.MemberDirectory;
+import io.kestrel.client.status.StatusClient;
 import io.kestrel.client.subscribe.FeedChoice;
-import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
@@ -33,18 +33,18 @@ final class SubscriberSources implements AutoCloseable {
     private static final long PASS_STEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     final MemberDirectory directory;
+    final Supplier<StatusClient> statusClients;
+    final Via via;
+    final Chain chain;
+    final Cursor cursor;
     final LocalStream local;
     /** The upstream fills this. */
     final Ring ring;
     /** A source that has supplied nothing for this long is left if it is not current. */
     final long standstillNs;
 
-    private final Via via;
     private final Supplier<Upstream> upstreams;
     private final Supplier<FeedChoice> choices;
-    private final Chain chain;
-    private final Cursor cursor;
-    private final StalenessTracker staleness;
 
     private Filter filter;
     private FeedChoice feeds;
@@ -68,9 +68,7 @@ final class SubscriberSources implements AutoCloseable {
             Cluster cluster,
             Key key,
             Subscriber.Options options,
-            Chain chain,
             Cursor cursor,
-            StalenessTracker staleness,
             Ring ring) {
         this.directory = MemberDirectory.ofProgram(host, cluster);
         this.choices = () -> FeedChoice.of(directory.cluster(), options.feeds(), host.random());
@@ -92,9 +90,10 @@ final class SubscriberSources implements AutoCloseable {
         this.local = new LocalStream(
                 host, this::mapped, geometry, standstillNs, key.grant().keyId());
         this.ring = ring;
-        this.chain = chain;
+        this.chain = new Chain(geometry);
         this.cursor = cursor;
-        this.staleness = staleness;
+        this.statusClients = () -> new StatusClient(host, network, directory.cluster(), key);
+        cursor.tellMembersTo(directory);
     }
 
     /** Null unless one is open. */
@@ -163,6 +162,7 @@ final class SubscriberSources implements AutoCloseable {
 
     @Override
     public void close() {
+        cursor.backlog.leaveSource(cursor.offset());
         local.close();
         if (upstream != null) {
             upstream.close();
@@ -194,7 +194,7 @@ final class SubscriberSources implements AutoCloseable {
     }
 
     void leaveMemory(long nowNs) {
-        staleness.leaveSource(cursor.offset());
+        cursor.backlog.leaveSource(cursor.offset());
         local.close();
         if (!local.tryAttach(chain.position(), false, nowNs)) {
             openUpstream().follow(ring, chain.position(), nowNs);

@@ -92,7 +92,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
             throw e;
         }
         subscriber.keepToStream(streamId);
-        this.backlog = subscriber.backlog().downstream();
+        this.backlog = subscriber.cursor.backlog.downstream();
     }
 
     /**
@@ -120,7 +120,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
             if (closed || ready.isEmpty()) {
                 return Optional.empty();
             }
-            judgeAge(subscriber.offsetOf(ready.peek().position()));
+            judgeAge(subscriber.cursor.history().offsetOf(ready.peek().position()));
             lastNumber = ready.peek() instanceof Delivery message ? message.number() : lastNumber;
             markedPosition = ready.peek().nextPosition();
             markedBatch = readyMarks.pollLong();
@@ -163,7 +163,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
      * the thread that reads: any other would wait until {@link #next} returns.
      */
     public long lagBytes() {
-        return measure(subscriber.backlog()::bytes);
+        return measure(subscriber.cursor.backlog::bytes);
     }
 
     /**
@@ -177,7 +177,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
             // than the next.
             pollUntil(() -> !ready.isEmpty(), 0);
             int markerBytes = ready.isEmpty() ? Marker.BATCH_BYTES : 0;
-            return Duration.ofNanos(measure(offset -> subscriber.backlog().ageNs(offset + markerBytes)));
+            return Duration.ofNanos(measure(offset -> subscriber.cursor.backlog.ageNs(offset + markerBytes)));
         } finally {
             reading.unlock();
         }
@@ -217,7 +217,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
 
     /** That message number, unless it is among those that an accepted loss has jumped over; then the first after the jump. For the thread that reads. */
     public long firstNumberFrom(long number) {
-        History history = subscriber.history();
+        History history = subscriber.cursor.history();
         return history.countOf(number) == History.LOST
                 ? history.jumpAfter(From.number(number)).firstNumber()
                 : number;
@@ -225,7 +225,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
 
     /** As {@link #firstNumberFrom}, for a position. */
     public long firstPositionFrom(long position) {
-        History history = subscriber.history();
+        History history = subscriber.cursor.history();
         return history.offsetOf(position) == History.LOST
                 ? history.jumpAfter(From.position(position)).position()
                 : position;
@@ -246,9 +246,9 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         }
     }
 
-    /** As {@link Subscriber#expect}. */
+    /** As {@link SubscriberPlace#expect}. */
     void expect(Bookmark bookmark) {
-        subscriber.expect(bookmark);
+        subscriber.place.expect(bookmark);
         markedPosition = bookmark.position();
         markedBatch = bookmark.batchPosition();
         markedChecksum = bookmark.checksum();
@@ -304,14 +304,14 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         try {
             long position =
                     ready.isEmpty() ? subscriber.position() : ready.peek().position();
-            return fromOffset.applyAsLong(subscriber.offsetOf(position));
+            return fromOffset.applyAsLong(subscriber.cursor.history().offsetOf(position));
         } finally {
             reading.unlock();
         }
     }
 
     private void judgeAge(long offset) {
-        backlog.readFrom(subscriber.backlog().times());
+        backlog.readFrom(subscriber.cursor.backlog.times());
         backlog.onPoll();
         if (live && backlog.isStale(offset)) {
             setLive(false);
@@ -386,8 +386,8 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
 
         private void add(StreamEntry entry) {
             ready.add(entry);
-            readyMarks.addLong(subscriber.lastEntry().batchPosition());
-            readyMarks.addLong(subscriber.lastEntry().checksum());
+            readyMarks.addLong(subscriber.cursor.lastEntry.batchPosition());
+            readyMarks.addLong(subscriber.cursor.lastEntry.checksum());
         }
 
         /** A reader must not seem to have caught up merely because it has found a source again. */

@@ -41,14 +41,14 @@ public final class TimeSearch implements AutoCloseable {
         if (!scout.isLocated()) {
             return OptionalLong.empty();
         }
-        if (!scout.hasPassedTime()) {
+        if (!scout.place.hasPassedTime()) {
             // Messages with earlier stamps may still follow the source's end.
-            scout.locateAgain();
+            scout.place.findAgain();
             return OptionalLong.empty();
         }
         // A source names the start of a stride if all of that is too early. What follows may be missing, so it must be
         // read too.
-        long offset = scout.offsetOf(scout.position());
+        long offset = scout.cursor.history().offsetOf(scout.position());
         return OptionalLong.of(
                 scout.position() + (offset == geometry.strideStart(offset) ? geometry.strideBytes() + 1 : 0));
     }
