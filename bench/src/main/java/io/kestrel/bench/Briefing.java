@@ -27,12 +27,18 @@ record Briefing(
     /** With more deliveries than this, only a share is timed: the clock would cost more than the rest. */
     private static final double TIMINGS_PER_SECOND = 125_000;
 
+    /** A reader of blocks must walk one to find the message that is to be timed. */
+    private static final double BLOCK_TIMINGS_PER_SECOND = 10_000;
+
     /** More subscribers over UDP sleep until a datagram comes, as real ones do. Spinning would take half a core from a thread that feeds them. */
     private static final int MAX_SPINNING_OVER_UDP = 16;
 
     static Briefing of(Rig rig, Seating seating, int process, long firstPosition) {
         Plan plan = rig.plan();
         Plan.Audience audience = plan.audience();
+        boolean isAllBlocks =
+                audience.interests().blocks() && audience.interests().wholeStream() == audience.subscribers();
+        double timingsPerSecond = isAllBlocks ? BLOCK_TIMINGS_PER_SECOND : TIMINGS_PER_SECOND;
         return new Briefing(
                 seating.rowsOf(process),
                 audience.via(),
@@ -41,7 +47,7 @@ record Briefing(
                 plan.load().clients(),
                 firstPosition,
                 plan.period(),
-                Integer.highestOneBit(Math.max(1, (int) (seating.deliveriesPerSecond() / TIMINGS_PER_SECOND))) - 1,
+                Integer.highestOneBit(Math.max(1, (int) (seating.deliveriesPerSecond() / timingsPerSecond))) - 1,
                 audience.via() == Via.UDP
                         ? audience.subscribers() <= MAX_SPINNING_OVER_UDP
                         : seating.busyThreads() < Rig.CORES,

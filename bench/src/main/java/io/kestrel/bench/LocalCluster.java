@@ -60,8 +60,8 @@ final class LocalCluster implements AutoCloseable {
         Path logs = wanted.logs() == null ? folder : Files.createDirectories(wanted.logs());
         site = new Site(folder, logs, nodes.length, wanted.relays().count(), settings(withIsolationSwitch));
         site.format(this::data);
-        if (wanted.nodeCores() > 0 || readers.reservedCores() > 0) {
-            cores.slice(nodes.length * wanted.nodeCores(), cores.count() - readers.reservedCores())
+        if (wanted.nodeCores() > 0 || readers.cores() > 0) {
+            cores.slice(nodes.length * wanted.nodeCores(), cores.count() - readers.cores())
                     .holdThisProcess();
         }
         IntStream.range(0, nodes.length).forEach(this::restart);
@@ -112,10 +112,9 @@ final class LocalCluster implements AutoCloseable {
     /** Starts that process of subscribers, which ends with this cluster at the latest. The witnesses have the highest numbers, and no cores of their own. */
     synchronized Program launchReaders(int process, Path briefing) {
         Supplier<Program> start = () -> site.launch("readers-" + process, ReaderProcess.VERB, briefing);
-        int end = cores.count() - process * readers.coresEach();
-        return readers.coresEach() == 0 || process >= readers.processes()
+        return readers.cores() == 0 || process >= readers.processes()
                 ? start.get()
-                : cores.slice(end - readers.coresEach(), end).starting(start);
+                : cores.slice(cores.count() - readers.cores(), cores.count()).starting(start);
     }
 
     synchronized void restartRelay(int relay) {

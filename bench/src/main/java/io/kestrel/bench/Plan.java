@@ -137,14 +137,10 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
     /**
      * @param groups how many groups the subscribers form, each with a thread; 0 if each subscriber reads for itself
      * @param processes over how many processes they are spread; 0 to keep them in the run's own
-     * @param coresEach how many cores each of those processes has to itself; 0 if they share all
+     * @param cores how many cores those processes have to themselves, together; 0 if they share all
      * @param witnesses how many further subscribers read every message, each alone in a process
      */
-    public record Housing(int groups, int processes, int coresEach, int witnesses) {
-        int reservedCores() {
-            return processes * coresEach;
-        }
-    }
+    public record Housing(int groups, int processes, int cores, int witnesses) {}
 
     /** The times by which latencies are filed. The fault's is 0 if there is none. */
     record Period(long warmupNs, long durationNs, long firstFaultNs) implements Serializable {}
@@ -262,10 +258,7 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
         int free = Runtime.getRuntime().availableProcessors()
                 - (target instanceof Own own ? own.nodes() * own.nodeCores() : 0);
         require(
-                housing.coresEach() == 0
-                        || (housing.coresEach() > 0
-                                && housing.processes() > 0
-                                && (long) housing.processes() * housing.coresEach() < free),
+                housing.cores() == 0 || (housing.cores() > 0 && housing.processes() > 0 && housing.cores() < free),
                 "--subscriber-cores needs --subscriber-processes, and must leave a core for the rest; give fewer.");
     }
 

@@ -53,7 +53,7 @@ final class BenchAudience {
             names = "--subscriber-cores",
             paramLabel = "N",
             description =
-                    "Give each of those processes N cores of its own, as if it had a host. Default: all share all.")
+                    "Give those processes N cores that nothing else uses, as if they had a host. Default: all share all.")
     int cores;
 
     @Option(

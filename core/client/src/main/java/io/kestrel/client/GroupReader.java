@@ -118,11 +118,7 @@ final class GroupReader implements Subscriber.Handler {
 
     /** Whether members may move to it, or from it. The rest of a batch may have been filtered for those that it has now. */
     boolean mayMerge() {
-        return !isEmpty()
-                && !isAside
-                && !awaitsTime
-                && subscriber.isLocated()
-                && !subscriber.cursor.isInBatch();
+        return !isEmpty() && !isAside && !awaitsTime && subscriber.isLocated() && !subscriber.cursor.isInBatch();
     }
 
     /** Whether it is polled before the others, and for as long as it likes. */
@@ -340,7 +336,8 @@ final class GroupReader implements Subscriber.Handler {
     private void admitUpTo(long position) {
         while (!waiting.isEmpty() && waiting.peek().position <= position) {
             GroupMember member = waiting.peek();
-            if (member.position == GroupMember.UNPLACED || subscriber.cursor.history().offsetOf(member.position) >= 0) {
+            if (member.position == GroupMember.UNPLACED
+                    || subscriber.cursor.history().offsetOf(member.position) >= 0) {
                 admit(waiting.remove());
             } else {
                 leave(member, null);

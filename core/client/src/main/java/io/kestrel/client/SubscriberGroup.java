@@ -292,11 +292,8 @@ public final class SubscriberGroup implements AutoCloseable {
                     members.stream().mapToLong(member -> member.position).max().orElseThrow();
             long waitedNs =
                     members.stream().mapToLong(member -> member.waitedNs).max().orElseThrow();
-            subscriber.sourceWatch
-                    .goOnFrom(
-                            move.history.offsetOf(reached),
-                            waitedNs,
-                            host.clock().nanoTime());
+            subscriber.sourceWatch.goOnFrom(
+                    move.history.offsetOf(reached), waitedNs, host.clock().nanoTime());
         } else if (first.resumedFrom != null) {
             subscriber.place.expect(first.resumedFrom);
         }
@@ -341,9 +338,7 @@ public final class SubscriberGroup implements AutoCloseable {
                     target.add(member);
                 }
                 target.sinceNs = Math.min(target.sinceNs, reader.sinceNs);
-                if (!covers(
-                        target.subscriber.sources.filter(),
-                        reader.subscriber.sources.filter())) {
+                if (!covers(target.subscriber.sources.filter(), reader.subscriber.sources.filter())) {
                     askForUnion(target);
                 }
             }

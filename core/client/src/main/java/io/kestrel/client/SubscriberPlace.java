@@ -2,13 +2,13 @@ package io.kestrel.client;
 
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.Upstream;
+import io.kestrel.client.subscribe.ContinuityCheck;
 import io.kestrel.client.subscribe.StartLocator;
 import io.kestrel.log.From;
 import io.kestrel.log.History;
 import io.kestrel.log.Place;
-import io.kestrel.log.TermBuffers;
-import io.kestrel.client.subscribe.ContinuityCheck;
 import io.kestrel.log.StreamId;
+import io.kestrel.log.TermBuffers;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 
