@@ -179,7 +179,7 @@ public record Settings(
         return usualMtu() - Wire.IP_AND_UDP_HEADER_BYTES;
     }
 
-    /** The longest datagram in which a leader may try to send its log. */
+    /** The longest datagram in which a leader may try to send its log, or a feed the stream. */
     public int replicationDatagramBytes() {
         return (mtu == AUTO_MTU ? JUMBO_MTU : mtu) - Wire.IP_AND_UDP_HEADER_BYTES;
     }

@@ -56,21 +56,27 @@ public final class JumboFrames {
 
     /** Returns how many of those new bytes the next datagram carries. The caller must send just so many, or end the flow. */
     public int take(long position, int wantedBytes, long nowNs) {
-        if (wantedBytes <= usualBytes) {
-            return wantedBytes;
-        }
+        int bytes = wantedBytes <= usualBytes ? wantedBytes : Math.min(wantedBytes, allowedBytes(nowNs));
+        onSent(position, bytes);
+        return bytes;
+    }
+
+    /** For a caller that learns a datagram's length only as it fills it: the most that the next may carry. {@link #onSent} must follow. */
+    public int allowedBytes(long nowNs) {
         if (nowNs >= routeDueNs) {
             routeDueNs = nowNs + ROUTE_LIFE_NS;
             routeBytes = Math.max(usualBytes, route.getAsInt());
             provenBytes = Math.min(provenBytes, routeBytes);
         }
-        int bytes = Math.min(wantedBytes, routeBytes);
-        if (bytes > provenBytes && probePosition == NO_PROBE && nowNs >= probeDueNs) {
+        return probePosition == NO_PROBE && nowNs >= probeDueNs ? routeBytes : provenBytes;
+    }
+
+    /** A datagram of so many new bytes has gone. */
+    public void onSent(long position, int bytes) {
+        if (bytes > provenBytes) {
             probePosition = position;
             probeBytes = bytes;
-            return bytes;
         }
-        return Math.min(bytes, provenBytes);
     }
 
     /** The receiver has all before that position. */

@@ -68,7 +68,7 @@ public final class Upstream implements AutoCloseable {
         this.random = new SplittableRandom(host.random().nextLong());
         this.network = network;
         this.socket = network.open(0);
-        this.wire = new Wire(host, settings.datagramBytes());
+        this.wire = new Wire(host, settings.replicationDatagramBytes());
         this.sourceOpener = to -> new FeedSource(to, host.random().nextLong(), key, wire, socket);
         FeedSource[] sources = addresses.stream().map(sourceOpener::apply).toArray(FeedSource[]::new);
         this.sourceSelector = new SourceSelector(

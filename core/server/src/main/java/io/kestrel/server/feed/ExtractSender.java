@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.transport.JumboFrames;
 import io.kestrel.log.Batch;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Frame;
@@ -30,6 +31,7 @@ final class ExtractSender {
     private final Wire wire;
     private final Session session;
     private final SentLedger ledger;
+    private final JumboFrames jumbo;
     private final ExtractEncoder extract = new ExtractEncoder();
     /** The batch that the walk has reached. */
     private final Batch boundary = new Batch();
@@ -43,8 +45,10 @@ final class ExtractSender {
     // The present call's.
     private StrideIndex index;
     private boolean isFromArchive;
-    private int datagramRoomBytes;
+    private boolean isRun;
+    private int maxBytes;
     private int leftBytes;
+    private long nowNs;
     /** The send window's, of the next datagram; negative for a repair. */
     private long offset;
 
@@ -53,16 +57,18 @@ final class ExtractSender {
 
     // The open datagram's.
     private boolean isOpen;
+    private int roomBytes;
     private int freeBytes;
     private long sampleEnd;
     private long runEnd;
     private int runAt;
 
-    ExtractSender(Feed feed, Session session, SentLedger ledger, int reader, int flow) {
+    ExtractSender(Feed feed, Session session, SentLedger ledger, JumboFrames jumbo, int reader, int flow) {
         this.feed = feed;
         this.wire = feed.wire;
         this.session = session;
         this.ledger = ledger;
+        this.jumbo = jumbo;
         this.reader = reader;
         this.flow = flow;
     }
@@ -71,24 +77,25 @@ final class ExtractSender {
         return heldBackEnd;
     }
 
-    /** For the next {@link #send} or {@link #repair}, whose datagrams hold no more than {@code maxBytes} each. */
-    void readFrom(StrideIndex source, boolean comesFromArchive, int maxBytes) {
+    /** For the next {@link #send} or {@link #repair}, whose datagrams hold no more than {@code mostBytes} each. Only a run's may be jumbo frames. */
+    void readFrom(StrideIndex source, boolean comesFromArchive, int mostBytes, boolean asRun, long atNs) {
         index = source;
         index.mark(feed.indexes.readers, reader);
         isFromArchive = comesFromArchive;
-        wire.begin(extract);
-        datagramRoomBytes = Math.min(wire.roomWithin(session.datagramBytes()), Math.max(maxBytes, LEAST_ROOM_BYTES));
+        maxBytes = mostBytes;
+        isRun = asRun;
+        nowNs = atNs;
     }
 
     /**
      * Covers the stream from the send window's offset towards {@code end}, until it has sent {@code maxBytes} and filled its last datagram.
-     * A probe of the path is one datagram, so no more go unless more are asked for. Returns how many bytes went.
+     * A probe of the path is one datagram, so more go only in a run. Returns how many bytes went.
      *
      * @param mayWait nothing follows {@code end} yet, so an empty range need not be reported at once
      */
-    int send(long fromOffset, long end, int maxBytes, boolean mayWait, long nowNs) {
+    int send(long fromOffset, long end, boolean mayWait) {
         offset = fromOffset;
-        leftBytes = maxBytes > session.datagramBytes() ? maxBytes : 1;
+        leftBytes = isRun ? maxBytes : 1;
         long position = ledger.positionOf(offset);
         putWanted(position, Math.max(position, heldBackEnd), end);
         if (sentEnd == position && mayWait && nowNs < progressDueNs) {
@@ -181,7 +188,8 @@ final class ExtractSender {
                 .committedNs(committed.timeNs)
                 .flow(flow)
                 .fromArchive(Wire.flag(isFromArchive));
-        freeBytes = datagramRoomBytes;
+        roomBytes = Math.min(isRun ? jumbo.allowedBytes(nowNs) : jumbo.usualBytes(), Math.max(maxBytes, LEAST_ROOM_BYTES));
+        freeBytes = roomBytes;
         sampleEnd = committed.end;
         runEnd = -1;
         isOpen = true;
@@ -203,8 +211,9 @@ final class ExtractSender {
             wire.out().putLong(extend(freeBytes), 0);
         }
         session.send(wire, feed.socket);
-        int bytes = Feeds.weightOfExtract(datagramRoomBytes - freeBytes);
+        int bytes = Feeds.weightOfExtract(roomBytes - freeBytes);
         if (offset >= 0) {
+            jumbo.onSent(offset, bytes);
             ledger.add(offset, bytes, end);
             offset += bytes;
         }

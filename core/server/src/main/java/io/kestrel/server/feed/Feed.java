@@ -78,7 +78,10 @@ public final class Feed implements Worker {
             ProvenCommit provenCommit) {}
 
     final Wire wire;
-    /** How much of the stream fills a datagram. */
+    /** The longest datagram that every path is taken to carry. */
+    final int usualDatagramBytes;
+
+    /** How much of the stream fills such a datagram. */
     final int supplyBytes;
 
     final Socket socket;
@@ -149,9 +152,10 @@ public final class Feed implements Worker {
         this.commitTimes = new CommitTimeCache(terms.commitTimes());
         this.nowNs = clock.nanoTime();
         this.sweepDueNs = nowNs;
-        this.wire = new Wire(host, settings.datagramBytes());
+        this.wire = new Wire(host, settings.replicationDatagramBytes());
+        this.usualDatagramBytes = settings.datagramBytes();
         wire.begin(supply);
-        this.supplyBytes = wire.room();
+        this.supplyBytes = wire.roomWithin(usualDatagramBytes);
         this.reader = new StreamReader(terms, station.strideSource, settings.geometry());
         this.strides = new StrideCache(host, archive, network, terms, settings.geometry());
         this.indexes = new StrideIndexes(host.memory(), settings.geometry(), terms);

@@ -208,7 +208,7 @@ final class MulticastSender {
         // A node that has lost its standing has withdrawn the stream, and must not draw relays to the group.
         if (hasMembers() && !invitedKeyIds.isEmpty() && feed.terms.commit() > 0) {
             wire.begin(feed.supply).session(keyId).position(BEACON_POSITION);
-            int paddingBytes = wire.room();
+            int paddingBytes = wire.roomWithin(feed.usualDatagramBytes);
             wire.out().setMemory(wire.extend(paddingBytes), paddingBytes, (byte) 0);
             wire.send(feed.socket, address, groupKey);
             feed.socket.flush();
@@ -261,7 +261,7 @@ final class MulticastSender {
         while (position < to && feed.revocationGuard.isOver()) {
             CommitTimes.Sample committed = feed.commitTimes.covering(position);
             wire.begin(feed.supply).session(keyId).position(position).committedNs(committed.timeNs);
-            int bytes = (int) Math.min(wire.room(), Math.min(to, committed.end) - position);
+            int bytes = (int) Math.min(wire.roomWithin(feed.usualDatagramBytes), Math.min(to, committed.end) - position);
             if (position + bytes > feed.terms.commit()
                     || !feed.terms.copy(position, wire.out(), wire.extend(bytes), bytes)
                     || isKeyOutdated()) {

@@ -100,7 +100,6 @@ final class SubscriberSession {
         this.sender = new SupplySender(feed, session, sendWindow);
         this.takesLink = feed.takesLink(session);
         this.member = feed.multicastsTo(session.grant()) ? feed.multicast.add(this, sendWindow) : null;
-        sendWindow.setDatagramBytes(session.datagramBytes());
         this.repairs = new TokenBucket(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
     }
 
@@ -296,9 +295,9 @@ final class SubscriberSession {
                     session.grant().keyId());
         }
         int allowed = isPaced ? own : Math.min(own, feed.repairs.available(nowNs));
-        int bytes = allowed < feed.wire.datagramBytes() && (wasThrottled || allowed == 0)
+        int bytes = allowed < feed.usualDatagramBytes && (wasThrottled || allowed == 0)
                 ? 0
-                : sendWindow.repair(Math.min(maxBytes, Math.max(allowed, feed.wire.datagramBytes())), sender);
+                : sendWindow.repair(Math.min(maxBytes, Math.max(allowed, feed.usualDatagramBytes)), sender);
         repairs.spend(bytes);
         feed.repairs.spend(isPaced ? 0 : bytes);
         if (bytes > 0 && showsLink()) {

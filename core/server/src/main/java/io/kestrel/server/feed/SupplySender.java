@@ -1,5 +1,8 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.transport.wire.SupplyEncoder;
+import io.kestrel.transport.wire.ExtractEncoder;
+import io.kestrel.transport.JumboFrames;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.server.replay.StrideCache;
@@ -29,6 +32,8 @@ final class SupplySender implements SendWindow.Source {
     private final Session session;
     private final SendWindow sendWindow;
     private final SentLedger ledger = new SentLedger();
+    private final JumboFrames jumbo = new JumboFrames(this::routePayloadBytes);
+    private final int usualDatagramBytes;
     private final boolean isPeer;
 
     private int flow;
@@ -53,6 +58,8 @@ final class SupplySender implements SendWindow.Source {
         this.feed = feed;
         this.session = session;
         this.sendWindow = sendWindow;
+        this.usualDatagramBytes = Math.min(session.datagramBytes(), feed.usualDatagramBytes);
+        sendWindow.setDatagramBytes(usualDatagramBytes);
         this.filter = new ReaderFilter(feed, session);
         this.isPeer = session.grant().role() == Grant.Role.NODE;
         this.strides = feed.strides.ticket(session.grant());
@@ -107,11 +114,12 @@ final class SupplySender implements SendWindow.Source {
         stuck = false;
         roomEnd = session.version() < FilterTransfer.SINCE_VERSION ? 0 : Long.MAX_VALUE;
         ledger.restart();
+        jumbo.restart(usualDatagramBytes - overheadBytes());
         sendWindow.restartAt(Math.max(0, demand.received()));
         if (!isFiltered) {
             return session.grant().mayReadEverything();
         }
-        extracts = filter.accepted() == null ? null : new ExtractSender(feed, session, ledger, filter.reader(), flow);
+        extracts = filter.accepted() == null ? null : new ExtractSender(feed, session, ledger, jumbo, filter.reader(), flow);
         if (demand.wantsOffer() != 0) {
             filter.askIfIncomplete();
         }
@@ -124,6 +132,7 @@ final class SupplySender implements SendWindow.Source {
         long news = Math.max(0, Math.min(received, sendWindow.sent()) - sendWindow.acknowledged());
         roomEnd = Math.max(roomEnd, demand.received() + demand.window());
         sendWindow.onStatus(received, Math.min(demand.window(), maxWindowBytes));
+        jumbo.onAcknowledged(received);
         ledger.forgetBefore(sendWindow.acknowledged());
         strides.onReceived(ledger.positionOf(sendWindow.acknowledged()));
         return news;
@@ -131,6 +140,7 @@ final class SupplySender implements SendWindow.Source {
 
     /** Takes the gaps that are next in the wire. */
     void onGaps() {
+        jumbo.onLoss(nowNs);
         for (Wire wire = feed.wire; wire.restBytes() >= ReceiveWindow.GAP_BYTES; wire.skip(ReceiveWindow.GAP_BYTES)) {
             long from = wire.in().getLong(wire.restOffset());
             long to = wire.in().getLong(wire.restOffset() + Long.BYTES);
@@ -195,25 +205,23 @@ final class SupplySender implements SendWindow.Source {
         }
         CommitTimes.Sample committed = feed.commitTimes.covering(position);
 
-        Wire wire = beginSupply(position, false, committed.timeNs);
-        int room = wire.roomWithin(session.datagramBytes());
-        // Repairs and probes of the path go one datagram at a time, as the window counts them so.
-        boolean isRun = position == sendWindow.sent() && maxBytes > session.datagramBytes();
+        beginSupply(position, false, committed.timeNs);
+        boolean isRun = isRun(position, maxBytes);
         // A datagram has one commit time, so old bytes and new ones do not share it.
-        int wanted = (int) Math.min(isRun ? maxBytes : Math.min(maxBytes, room), committed.end - position);
+        int wanted = (int) Math.min(isRun ? maxBytes : Math.min(maxBytes, jumbo.usualBytes()), committed.end - position);
         if (!mayHave(position + wanted)) {
             return 0;
         }
-        int bytes = sendFromMemory(position, wanted, room);
+        int bytes = sendFromMemory(position, wanted, isRun);
         return bytes > 0 || history != feed.terms.historyId() ? bytes : replay(position, maxBytes);
     }
 
     /** Sends datagrams that share the header which has been begun. Returns how far it got before the bytes had left memory. */
-    private int sendFromMemory(long position, int wanted, int room) {
+    private int sendFromMemory(long position, int wanted, boolean isRun) {
         Wire wire = feed.wire;
         int done = 0;
         while (done < wanted) {
-            int bytes = Math.min(room, wanted - done);
+            int bytes = nextBytes(position + done, wanted - done, isRun);
             if (!feed.terms.copy(position + done, wire.out(), wire.extend(0), bytes)
                     || history != feed.terms.historyId()) {
                 break;
@@ -225,6 +233,25 @@ final class SupplySender implements SendWindow.Source {
             done += bytes;
         }
         return done;
+    }
+
+    /** Repairs and probes of a narrow path go one usual datagram at a time, as the window counts them so. */
+    private boolean isRun(long offset, int maxBytes) {
+        return offset == sendWindow.sent() && maxBytes > usualDatagramBytes;
+    }
+
+    /** How many of those bytes the next datagram carries. */
+    private int nextBytes(long position, int wanted, boolean isRun) {
+        return isRun ? jumbo.take(position, wanted, nowNs) : Math.min(wanted, jumbo.usualBytes());
+    }
+
+    private int routePayloadBytes() {
+        int routeBytes = feed.network().routeMtu(session.address()) - Wire.IP_AND_UDP_HEADER_BYTES;
+        return Math.min(session.datagramBytes(), routeBytes) - overheadBytes();
+    }
+
+    private int overheadBytes() {
+        return Wire.HEADER_BYTES + Wire.TAG_BYTES + (isFiltered ? ExtractEncoder.BLOCK_LENGTH : SupplyEncoder.BLOCK_LENGTH);
     }
 
     /** In this order, because the replicated state knows of a revocation before anything after it is published. */
@@ -249,13 +276,13 @@ final class SupplySender implements SendWindow.Source {
         if (stuck) {
             return 0;
         }
-        extracts.readFrom(index, isFromArchive, maxBytes);
+        extracts.readFrom(index, isFromArchive, maxBytes, isRun(offset, maxBytes), nowNs);
         int bytes = (int) (repairEnd - offset);
         if (isRepair) {
             extracts.repair(position, end);
         } else {
             end = Math.min(end, index.end());
-            bytes = extracts.send(offset, end, maxBytes, end == turnCommit, nowNs);
+            bytes = extracts.send(offset, end, end == turnCommit);
         }
         feed.counters.add(Counter.REPLAY_BYTES_SENT, isFromArchive ? bytes : 0);
         return bytes;
@@ -298,18 +325,17 @@ final class SupplySender implements SendWindow.Source {
         long stride = feed.reader.geometry().strideStart(position);
         int offset = (int) (position - stride);
         int end = Math.min(offset + wanted, slot.bytes.capacity());
-        supply(slot, stride, offset, end);
+        supply(slot, stride, offset, end, isRun(position, wanted));
         feed.counters.add(Counter.REPLAY_BYTES_SENT, isPeer ? 0 : end - offset);
         return end - offset;
     }
 
-    private void supply(StrideCache.Slot slot, long stride, int from, int to) {
+    private void supply(StrideCache.Slot slot, long stride, int from, int to, boolean isRun) {
         for (int at = from; at < to; ) {
             // A relay passes these times on to readers that are live, so here too old bytes and new share no datagram.
             CommitTimes.Sample committed = feed.commitTimes.covering(stride + at);
             Wire wire = beginSupply(stride + at, true, committed.timeNs);
-            int bytes = (int) Math.min(
-                    Math.min(to - at, wire.roomWithin(session.datagramBytes())), committed.end - (stride + at));
+            int bytes = nextBytes(stride + at, (int) Math.min(to - at, committed.end - (stride + at)), isRun);
             wire.out().putBytes(wire.extend(bytes), slot.bytes, at, bytes);
             session.send(wire, feed.socket);
             at += bytes;
