@@ -214,6 +214,7 @@
     <field name="bootTimeNs" id="20" type="int64" description="As timeNs, by the clock that counts sleep, which committedNs goes by"/>
     <field name="streamId" id="15" type="int64"/>
     <field name="commitProof" id="16" type="int64" description="From a current node, the nodes' keyed code for the commit; otherwise 0"/>
+    <field name="lacksRoom" id="17" type="int8" sinceVersion="9" description="1 if the feed has no room for the session's ReaderFilter"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>

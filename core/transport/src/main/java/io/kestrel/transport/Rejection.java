@@ -12,7 +12,10 @@ public enum Rejection {
     RELAY_REVOKED("it is a relay whose own key has been revoked; ask the operator to give it a new one"),
     /** Never sent: a client infers it when a server turns away a key that is {@linkplain Grant#isKnownTo too new} for it. */
     OLDER_RELEASE(
-            "its release cannot limit the topics that a key writes, or let it read several ranges, so it accepts no such key; upgrade it, or until then use a key made with `--write all` and one `--topic`");
+            "its release cannot limit the topics that a key writes, or let it read several ranges, so it accepts no such key; upgrade it, or until then use a key made with `--write all` and one `--topic`"),
+    /** Never sent in a handshake: a feed says it in its offers. */
+    NO_ROOM_FOR_FILTER(
+            "the large filters of this key, or of many keys, have taken its room for them; close some of those subscribers, or spread them over more relays");
 
     private final String advice;
 

@@ -81,6 +81,9 @@ final class FeedSource {
 
     /** The reader is a relay, and this source takes the stream from it. */
     boolean isDownstream;
+    /** Its last offer said that it has no room for this reader's filter. */
+    boolean lacksRoom;
+
     /** As its last offer named it. */
     long streamId;
     /** Its last offer was of another history than the reader's, or of another stream. */
@@ -231,6 +234,7 @@ final class FeedSource {
         expiredEnd = ExpiredEnd.certain(offer.expiredSegments()) * segmentBytes;
         knowsWhatIsMissing = offer.expiredSegments() >= 0;
         flags = offer.flags();
+        lacksRoom = offer.lacksRoom() == 1;
         offerAskedNs = offer.echoNs();
         roundTripNs = Math.clamp(socketEmptyNs - offerAskedNs - echoAgeNs, 0, MAX_ROUND_TRIP_NS);
         leastRoundTripNs = Math.clamp(nowNs - offerAskedNs, 0, leastRoundTripNs);
@@ -304,7 +308,7 @@ final class FeedSource {
         if (session == null || !hasOffered() || isOfOtherHistory || isDownstream || isSilent) {
             return Fitness.SILENT;
         }
-        if ((needed >= 0 && needed < oldest) || hasDeclined || isShunned(nowNs)) {
+        if ((needed >= 0 && needed < oldest) || hasDeclined || lacksRoom || isShunned(nowNs)) {
             return Fitness.LACKING;
         }
         if (nowNs < stalledUntilNs && (commit > needed || has(Feeds.CURRENT))) {

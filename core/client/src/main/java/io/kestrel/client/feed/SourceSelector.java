@@ -231,7 +231,7 @@ final class SourceSelector {
         // Anyone can claim that a key is bad, but one that any source still answers is not. Only a revocation is
         // sealed, so no mere hint may hide it.
         return Arrays.stream(sources)
-                .map(source -> source.handshake.rejection())
+                .map(source -> source.lacksRoom ? Rejection.NO_ROOM_FOR_FILTER : source.handshake.rejection())
                 .filter(Objects::nonNull)
                 .filter(why -> why != Rejection.BAD_KEY
                         || Arrays.stream(sources).allMatch(it -> fitness(it) == Fitness.SILENT))

@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import org.agrona.collections.Long2LongCounterMap;
 import io.kestrel.client.Settings;
 import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.runtime.SessionCounts;
@@ -35,6 +36,7 @@ public final class FeedGroup {
     private final int maxSessions;
     private final SessionCounts clients = new SessionCounts();
 
+    private final Long2LongCounterMap rangesByKey = new Long2LongCounterMap(0);
     private final AtomicLong offers = new AtomicLong();
     private int peers;
     private int busyFeeds;
@@ -101,10 +103,18 @@ public final class FeedGroup {
         }
     }
 
-    /** Counts that many more ranges of filters, and returns whether there is room for them. If not, the caller must take them off again. */
-    synchronized boolean holdRanges(int count) {
-        filterRanges += count;
-        return count <= 0 || filterRanges <= MAX_FILTER_RANGES;
+    /**
+     * Whether that key's filters may have so many more ranges. As with dynamic thresholds in a switch's buffer, a key may hold no more than
+     * would stay free. One key thus takes at most half of the room, and two take a third each.
+     */
+    synchronized boolean hasRoomFor(long keyId, int ranges) {
+        return rangesByKey.get(keyId) + ranges <= MAX_FILTER_RANGES - filterRanges - ranges;
+    }
+
+    /** Counts that many more ranges, or fewer. */
+    synchronized void holdRanges(long keyId, int ranges) {
+        filterRanges += ranges;
+        rangesByKey.addAndGet(keyId, ranges);
     }
 
     /** The key that must give up a place, if more are taken than there are. */

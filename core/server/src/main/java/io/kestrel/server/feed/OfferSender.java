@@ -125,6 +125,7 @@ final class OfferSender {
                 .currentForMs((short) Math.min(Short.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(currentForNs)))
                 .confirmedAgoMs((short) (isConfirmed ? Math.ceilDiv(timeNs - confirmedNs, MILLISECOND_NS) : -1))
                 .echoNs(echoNs)
+                .lacksRoom(Wire.flag(reader.sender.filter.lacksRoom()))
                 .expiredSegments(ExpiredEnd.inSegments(
                         archive.expiredEnd(), feed.reader.geometry().segmentBytes()));
         for (int relay : relays) {

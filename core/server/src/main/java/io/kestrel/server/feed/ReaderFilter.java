@@ -18,6 +18,9 @@ final class ReaderFilter {
     /** Its share of the ranges for which the feeds have room. */
     private int heldRanges;
 
+    /** How many ranges it last failed to get room for. */
+    private int wantedRanges;
+
     ReaderFilter(Feed feed, Session session) {
         this.feed = feed;
         this.session = session;
@@ -33,9 +36,15 @@ final class ReaderFilter {
         return reader;
     }
 
+    /** Whether the filter waits for room. One of a single part never does. */
+    boolean lacksRoom() {
+        return wantedRanges > FilterTransfer.PART_RANGES
+                && !feed.feedGroup.hasRoomFor(session.grant().keyId(), wantedRanges);
+    }
+
     /** Takes the open datagram, and returns false if it is malformed or asks for more than the key allows. */
     boolean onPart() {
-        if (accepted != null || isRefused) {
+        if (accepted != null || isRefused || lacksRoom()) {
             return !isRefused;
         }
         if (transfer == null) {
@@ -43,10 +52,12 @@ final class ReaderFilter {
             if (transfer == null) {
                 return false;
             }
-            if (!hold(transfer.ranges())) {
-                close();
+            wantedRanges = transfer.ranges();
+            if (lacksRoom()) {
+                transfer = null;
                 return true;
             }
+            hold(wantedRanges);
         }
         boolean isPart = transfer.take(feed.wire);
         if (transfer.isComplete()) {
@@ -67,7 +78,7 @@ final class ReaderFilter {
 
     /** The reader has asked for a filtered flow. */
     void askIfIncomplete() {
-        if (accepted == null && !isRefused && session.version() >= FilterTransfer.SINCE_VERSION) {
+        if (accepted == null && !isRefused && !lacksRoom() && session.version() >= FilterTransfer.SINCE_VERSION) {
             FilterTransfer.ask(transfer, session, feed.wire, feed.socket);
         }
     }
@@ -76,14 +87,14 @@ final class ReaderFilter {
         if (accepted != null) {
             feed.indexes.readers.remove(reader);
         }
-        feed.feedGroup.holdRanges(-heldRanges);
-        heldRanges = 0;
+        hold(0);
         transfer = null;
     }
 
-    /** Returns whether there is room. A filter of one part always has it. */
-    private boolean hold(int ranges) {
-        heldRanges = ranges > FilterTransfer.PART_RANGES ? ranges : 0;
-        return feed.feedGroup.holdRanges(heldRanges);
+    private void hold(int ranges) {
+        int counted = ranges > FilterTransfer.PART_RANGES ? ranges : 0;
+        feed.feedGroup.holdRanges(session.grant().keyId(), counted - heldRanges);
+        heldRanges = counted;
+        wantedRanges = 0;
     }
 }
