@@ -1,5 +1,6 @@
 package io.kestrel.client.feed;
 
+import java.util.Arrays;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.CausalClock;
 import io.kestrel.transport.ExpiredEnd;
@@ -14,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 
 /** What an {@link Upstream} knows of one node's or relay's feed. */
 final class FeedSource {
-    /** From worst to best. */
+    /** The one score by which sources are compared, from worst to best. It is what a source offers, less any demotion for what it did. */
     enum Fitness {
         SILENT,
         /** It no longer has what is needed, or cannot read it. */
@@ -34,6 +35,7 @@ final class FeedSource {
         RELAY
     }
 
+    private static final Fitness[] FITNESSES = Fitness.values();
     private static final long SHUN_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private static final long MAX_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -93,7 +95,6 @@ final class FeedSource {
     /** Until then, that is taken to be because its cold tier has lost it. */
     long missingUntilNs = Long.MIN_VALUE;
 
-    long crowdedUntilNs = Long.MIN_VALUE;
 
     /** What it supplied in a second, when that was too little to gain on the stream; negative unless it has been found so. */
     long slowBytesPerSecond = -1;
@@ -118,8 +119,8 @@ final class FeedSource {
     /** Since when its answer has been late; {@link Long#MAX_VALUE} unless it is. */
     long overdueSinceNs = Long.MAX_VALUE;
 
-    /** While its answer was late, another source has offered what is needed next. It counts as silent until it answers. */
-    boolean isOvertaken;
+    /** By fitness: until when the source counts as no fitter than that, whatever it offers. */
+    private final long[] demotedUntilNs = new long[FITNESSES.length];
 
     private final CausalClock exchanges = new CausalClock();
 
@@ -132,15 +133,14 @@ final class FeedSource {
     /** The least time in which it has ever answered, which leaves out queues and pauses. */
     long leastRoundTripNs = MAX_ROUND_TRIP_NS;
 
-    private long stalledUntilNs = Long.MIN_VALUE;
     private long avoidedNs = FIRST_AVOIDED_NS;
     private long askedNs;
-    private long shunnedUntilNs = Long.MIN_VALUE;
 
     FeedSource(long address, long sessionId, Key key, Wire wire, Socket socket) {
         this.address = address;
         this.handshake = new Handshake(sessionId, key, key.read(), address, wire, socket);
         this.ticket = new RelayTicket(key, handshake, address, wire, socket);
+        Arrays.fill(demotedUntilNs, Long.MIN_VALUE);
     }
 
     /** Ends the session with a relay for which no node has vouched lately. */
@@ -185,7 +185,7 @@ final class FeedSource {
     void onAnswer() {
         askedSinceNs = Long.MAX_VALUE;
         overdueSinceNs = Long.MAX_VALUE;
-        isOvertaken = false;
+        demote(Fitness.SILENT, Long.MIN_VALUE);
     }
 
     long askedSinceNs() {
@@ -204,20 +204,26 @@ final class FeedSource {
 
     /** Each return to a source that is still stalled costs the reader its patience, so it backs off exponentially. */
     void onStalled(long nowNs) {
-        stalledUntilNs = nowNs + avoidedNs;
+        demote(Fitness.STALLED, nowNs + avoidedNs);
         avoidedNs = Math.min(MAX_AVOIDED_NS, 2 * avoidedNs);
     }
 
+    /** Replaces any earlier demotion to that fitness. No relay is taken for a crowded follower, as its readers would then crowd the nodes. */
+    void demote(Fitness ceiling, long untilNs) {
+        boolean applies = ceiling != Fitness.CROWDED_FOLLOWER || !has(Feeds.RELAY);
+        demotedUntilNs[ceiling.ordinal()] = applies ? untilNs : Long.MIN_VALUE;
+    }
+
     void onProgress() {
-        stalledUntilNs = Long.MIN_VALUE;
+        demote(Fitness.STALLED, Long.MIN_VALUE);
     }
 
     void shun(long nowNs) {
-        shunnedUntilNs = nowNs + SHUN_NS;
+        demote(Fitness.LACKING, nowNs + SHUN_NS);
     }
 
     boolean isShunned(long nowNs) {
-        return nowNs < shunnedUntilNs;
+        return nowNs < demotedUntilNs[Fitness.LACKING.ordinal()];
     }
 
     void onOffer(OfferDecoder offer, long socketEmptyNs, long nowNs, long bootNs) {
@@ -304,15 +310,20 @@ final class FeedSource {
 
     /** {@code needed} is negative if it is not known yet. */
     Fitness fitness(long needed, boolean isActive, long silenceNs, long nowNs) {
-        boolean isSilent = isOvertaken || isSilentFor(silenceNs, nowNs);
-        if (session == null || !hasOffered() || isOfOtherHistory || isDownstream || isSilent) {
+        Fitness offered = isSilentFor(silenceNs, nowNs) ? Fitness.SILENT : offeredFitness(needed, isActive);
+        int rank = 0;
+        while (rank < offered.ordinal() && nowNs >= demotedUntilNs[rank]) {
+            rank++;
+        }
+        return FITNESSES[rank];
+    }
+
+    private Fitness offeredFitness(long needed, boolean isActive) {
+        if (session == null || !hasOffered() || isOfOtherHistory || isDownstream) {
             return Fitness.SILENT;
         }
-        if ((needed >= 0 && needed < oldest) || hasDeclined || lacksRoom || isShunned(nowNs)) {
+        if ((needed >= 0 && needed < oldest) || hasDeclined || lacksRoom) {
             return Fitness.LACKING;
-        }
-        if (nowNs < stalledUntilNs && (commit > needed || has(Feeds.CURRENT))) {
-            return Fitness.STALLED;
         }
         if (!has(Feeds.CURRENT)) {
             if (has(Feeds.RELAY) && has(Feeds.MOVING) && needed >= 0 && (isActive || commit > needed)) {
@@ -323,7 +334,6 @@ final class FeedSource {
         if (slowBytesPerSecond >= 0 || isLastResort) {
             return Fitness.USEFUL;
         }
-        Fitness asFollower = nowNs < crowdedUntilNs ? Fitness.CROWDED_FOLLOWER : Fitness.FOLLOWER;
-        return has(Feeds.RELAY) ? Fitness.RELAY : has(Feeds.LEADING) ? Fitness.LEADER : asFollower;
+        return has(Feeds.RELAY) ? Fitness.RELAY : has(Feeds.LEADING) ? Fitness.LEADER : Fitness.FOLLOWER;
     }
 }

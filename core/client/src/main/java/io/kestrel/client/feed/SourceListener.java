@@ -251,7 +251,7 @@ final class SourceListener implements Socket.Listener {
             streamOfPlace = source.streamId;
         }
         if (result == Place.Result.UNAVAILABLE || result == Place.Result.MISSING) {
-            if (monitor.judge().onDeclined(source, result == Place.Result.MISSING)) {
+            if (monitor.diagnose().onDeclined(source, result == Place.Result.MISSING)) {
                 seekRequest.end(Place.failure(result, 0));
             }
             monitor.reviewAtOnce();

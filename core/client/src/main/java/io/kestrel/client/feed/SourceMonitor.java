@@ -1,5 +1,6 @@
 package io.kestrel.client.feed;
 
+import io.kestrel.transport.Host;
 import io.kestrel.log.Place;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Socket;
@@ -17,7 +18,8 @@ final class SourceMonitor {
     final SourceSelector sourceSelector;
     final StreamFilter filter;
     final FlowReceiver flow;
-    final SeekRequest seekRequest;
+    final SeekRequest seekRequest = new SeekRequest();
+    final SourceDiagnosis diagnosis;
     final StatusSender statusSender;
     private final StallDetector stallDetector;
     private final SilenceDetector silenceDetector = new SilenceDetector();
@@ -40,22 +42,20 @@ final class SourceMonitor {
     long spreadNs;
 
     SourceMonitor(
+            Host host,
             Grant grant,
             RandomGenerator random,
+            int segmentBytes,
             Wire wire,
             Socket socket,
-            SourceSelector sourceSelector,
-            StreamFilter filter,
-            FlowReceiver flow,
-            SeekRequest seekRequest,
-            StatusSender statusSender) {
+            SourceSelector sourceSelector) {
         this.wire = wire;
         this.socket = socket;
         this.sourceSelector = sourceSelector;
-        this.filter = filter;
-        this.flow = flow;
-        this.seekRequest = seekRequest;
-        this.statusSender = statusSender;
+        this.diagnosis = new SourceDiagnosis(sourceSelector, seekRequest, segmentBytes);
+        this.filter = new StreamFilter(sourceSelector, grant.role() == Grant.Role.ADMIN);
+        this.flow = new FlowReceiver(wire);
+        this.statusSender = new StatusSender(host, wire, socket, flow, filter);
         this.keepsCopy = grant.keepsCopy();
         this.isNode = grant.role() == Grant.Role.NODE;
         this.stallDetector = new StallDetector(random);
@@ -90,10 +90,6 @@ final class SourceMonitor {
         return ASK_GAP_NS + spreadNs;
     }
 
-    boolean isServed() {
-        return judge().fitness().compareTo(FeedSource.Fitness.STALE) >= 0;
-    }
-
     long pass() {
         return pass;
     }
@@ -110,7 +106,8 @@ final class SourceMonitor {
     void restart(long atNs) {
         seekRequest.stop();
         startedNs = atNs;
-        sourceSelector.restart();
+        sourceSelector.lag.restart();
+        diagnosis.restart();
         nowNs = atNs;
         newFlow();
     }
@@ -136,6 +133,11 @@ final class SourceMonitor {
         return sourceSelector.at(needed(), spreadNs, nowNs);
     }
 
+    SourceDiagnosis diagnose() {
+        judge();
+        return diagnosis;
+    }
+
     /** Keeps in touch with the present source, and with the others while that one is less than ideal. */
     private void review() {
         updateSources();
@@ -146,13 +148,14 @@ final class SourceMonitor {
             left.onStalled(nowNs);
         }
         judge().choose();
+        diagnosis.review();
         if (sourceSelector.active() != left) {
             newFlow();
             ask(left, 0);
         }
-        if (seekRequest.isOn() && judge().expiredBefore() >= 0) {
-            seekRequest.end(Place.failure(Place.Result.EXPIRED, judge().expiredBefore()));
-        } else if (seekRequest.isOn() && judge().isMissing()) {
+        if (seekRequest.isOn() && diagnose().expiredBefore() >= 0) {
+            seekRequest.end(Place.failure(Place.Result.EXPIRED, diagnosis.expiredBefore()));
+        } else if (seekRequest.isOn() && diagnose().isMissing()) {
             seekRequest.end(Place.failure(Place.Result.MISSING, 0));
         }
         long gapNs = askGapNs();
@@ -200,7 +203,7 @@ final class SourceMonitor {
             if (seekRequest.isUnderstoodIn(source.session)) {
                 seekRequest.send(source.session, filter.historyId(), wire, socket);
             } else {
-                boolean _ = judge().onDeclined(source, false);
+                boolean _ = diagnose().onDeclined(source, false);
             }
         }
     }

@@ -12,16 +12,11 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
-/** Which of an {@link Upstream}'s sources to read from, which others to keep in touch with, and when all is lost. */
+/** Which of an {@link Upstream}'s sources to read from, and which others to keep in touch with. Both go by one score, their {@link Fitness}. */
 final class SourceSelector {
     static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(100);
     static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long LACKING_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final long MISSING_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(3);
-    /** While a source is being greeted, which takes three round trips. */
-    private static final long MISSING_DESPITE_A_GREETING_NS = 4 * MISSING_IS_FINAL_NS;
-
-    private static final long SETTLING_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    static final long SETTLING_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long FORGIVEN_NS = TimeUnit.SECONDS.toNanos(10);
     /** About four seconds of the stream at its peak. */
     private static final long EXPIRY_MARGIN_BYTES = 1L << 30;
@@ -39,20 +34,15 @@ final class SourceSelector {
 
     boolean keepsOrder;
 
+    /** What all judgments are about: the position that is needed next, or a negative if that is not known yet. */
+    long needed = -1;
+
+    long nowNs;
+
     private FeedSource active;
     private boolean activeHasServed;
-    private long needed = -1;
     private long spreadNs;
-    private long nowNs;
-    private long lackingSinceNs = NEVER;
-    private long outOfReachSinceNs = NEVER;
     private long nodeIsBestSinceNs = NEVER;
-    private long choseNs;
-    /** A clock that stands still while the reader pauses, as no source is then asked anything. The next two times are by it. */
-    private long attentiveNs;
-
-    private long missingSinceNs = NEVER;
-    private long placeMissingSinceNs = NEVER;
     private long settledNs = Long.MIN_VALUE;
 
     SourceSelector(
@@ -69,7 +59,6 @@ final class SourceSelector {
         return active;
     }
 
-    /** What all its judgments are about: the position that is needed next, or a negative if that is not known yet. */
     SourceSelector at(long position, long busySpreadNs, long atNs) {
         needed = position;
         spreadNs = busySpreadNs;
@@ -77,23 +66,10 @@ final class SourceSelector {
         return this;
     }
 
-    void restart() {
-        lackingSinceNs = NEVER;
-        outOfReachSinceNs = NEVER;
-        missingSinceNs = NEVER;
-        placeMissingSinceNs = NEVER;
-        lag.restart();
-        for (FeedSource source : sources) {
-            source.hasDeclined = false;
-            source.hasEverDeclined = false;
-            source.missesPlace = false;
-        }
-    }
-
     /** The active source has just told its commit position. */
     void onCommit() {
         lag.onCommit(active.commit, needed, nowNs);
-        active.crowdedUntilNs = avoidsCrowds && lag.isStranded() ? NEVER : Long.MIN_VALUE;
+        active.demote(Fitness.CROWDED_FOLLOWER, avoidsCrowds && lag.isStranded() ? NEVER : Long.MIN_VALUE);
     }
 
     /** The active source is too slow. Any other is tried, unless it has lately been found to be no faster. */
@@ -106,24 +82,6 @@ final class SourceSelector {
         }
         active.slowBytesPerSecond = bytesPerSecond;
         active.foundSlowNs = nowNs;
-    }
-
-    /** A source could not answer the search. Returns true if every node that might has long said that the place is missing. */
-    boolean onDeclined(FeedSource declining, boolean isMissing) {
-        declining.onStuck(needed, nowNs);
-        declining.hasDeclined = true;
-        declining.hasEverDeclined = true;
-        declining.missesPlace = isMissing;
-        boolean anyIsLeft = false;
-        for (FeedSource source : sources) {
-            anyIsLeft |= fitness(source).compareTo(Fitness.LACKING) > 0;
-        }
-        for (FeedSource source : sources) {
-            source.hasDeclined &= anyIsLeft || source.isShunned(nowNs);
-        }
-        placeMissingSinceNs =
-                anyMayKnowPlace() ? NEVER : Math.min(placeMissingSinceNs, isMissing ? attentiveNs : NEVER);
-        return isMissing && isFinal(placeMissingSinceNs);
     }
 
     FeedSource find(long session) {
@@ -139,9 +97,15 @@ final class SourceSelector {
         return fitness(active);
     }
 
+    boolean isServed() {
+        return fitness().compareTo(Fitness.STALE) >= 0;
+    }
+
     /** Makes the fittest source the active one. */
     void choose() {
-        active.isOvertaken |= active.isOverdue() && anyHasOfferedMoreSince(active.overdueSinceNs);
+        if (active.isOverdue() && anyHasOfferedMoreSince(active.overdueSinceNs)) {
+            active.demote(Fitness.SILENT, NEVER);
+        }
         if (avoidsCrowds && fitness().compareTo(Fitness.FOLLOWER) < 0) {
             settledNs = nowNs + SETTLING_NS;
         }
@@ -159,12 +123,6 @@ final class SourceSelector {
         boolean mayLeaveFirst =
                 !needsFirst || (fitness(sources[0]) == Fitness.LACKING && sources[0].has(Feeds.CURRENT));
         moveTo(firstIsIdeal || !mayLeaveFirst ? sources[0] : best);
-        lackingSinceNs = oldestIfGone() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
-        outOfReachSinceNs = onlyARelayPastItAnswers() ? Math.min(outOfReachSinceNs, nowNs) : NEVER;
-        attentiveNs += Math.clamp(nowNs - choseNs, 0, SILENCE_NS);
-        choseNs = nowNs;
-        missingSinceNs = nobodyHasIt() ? Math.min(missingSinceNs, attentiveNs) : NEVER;
-        placeMissingSinceNs = anyMayKnowPlace() ? NEVER : placeMissingSinceNs;
     }
 
     /** How often to ask a source that is not the active one, or a negative if not at all. */
@@ -182,74 +140,11 @@ final class SourceSelector {
         return other.isLocal || (other == sources[0] && ideal == Fitness.RELAY && other.mayBeRelay()) ? GAP_NS : -1;
     }
 
-    /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. */
-    long goneBefore() {
-        return lackingSinceNs == NEVER || nowNs - lackingSinceNs < LACKING_IS_FINAL_NS ? -1 : oldestIfGone();
-    }
-
-    /** Whether the position needed has long been too old for the relays that answer, and no node does. */
-    boolean isOutOfReach() {
-        return outOfReachSinceNs != NEVER && nowNs - outOfReachSinceNs >= LACKING_IS_FINAL_NS;
-    }
-
-    /** If the position needed is gone, and a node says that it has expired: where what has expired ends. Otherwise -1. */
-    long expiredBefore() {
-        long end = goneBefore() >= 0 ? expiredEnd() : -1;
-        return end > needed ? end : -1;
-    }
-
-    /** Whether the position needed has not expired, but has long been neither in the cold tier nor on a node that answers. */
-    boolean isMissing() {
-        return isFinal(missingSinceNs) && nobodyHasIt();
-    }
-
-    /** Whether a node that is in touch with a leader answers, but no source that answers can supply what is needed. */
-    boolean isUnsupplied() {
-        boolean anyIsCurrent = false;
-        for (FeedSource source : sources) {
-            if (fitness(source) != Fitness.SILENT) {
-                boolean isCurrentNode = source.has(Feeds.CURRENT) && !source.has(Feeds.RELAY);
-                boolean lacksIt =
-                        source.hasEverDeclined || (needed >= 0 && (needed < source.oldest || source.stuckAt == needed));
-                if (!lacksIt && (isCurrentNode || source.holds(needed))) {
-                    return false;
-                }
-                anyIsCurrent |= isCurrentNode;
-            }
-        }
-        return anyIsCurrent;
-    }
-
-    boolean isUnreadable() {
-        List<FeedSource> claiming = Arrays.stream(sources)
-                .filter(source -> fitness(source) != Fitness.SILENT && source.holds(needed))
-                .toList();
-        return !claiming.isEmpty() && claiming.stream().allMatch(source -> source.stuckAt == needed);
-    }
-
-    Optional<Rejection> rejection() {
-        // Anyone can claim that a key is bad, but one that any source still answers is not. Only a revocation is
-        // sealed, so no mere hint may hide it.
-        return Arrays.stream(sources)
-                .map(source -> source.lacksRoom ? Rejection.NO_ROOM_FOR_FILTER : source.handshake.rejection())
-                .filter(Objects::nonNull)
-                .filter(why -> why != Rejection.BAD_KEY
-                        || Arrays.stream(sources).allMatch(it -> fitness(it) == Fitness.SILENT))
-                .min(Comparator.comparing(why -> why != Rejection.REVOKED));
-    }
-
     /** Takes a datagram that the wire has refused to open, as it may answer a version probe. */
     void onRefused(DirectBuffer datagram, int offset, int length) {
         for (FeedSource source : sources) {
             source.handshake.versionProbe().onRefused(datagram, offset, length);
         }
-    }
-
-    Optional<String> versionMismatch() {
-        return Arrays.stream(sources)
-                .flatMap(source -> source.handshake.versionProbe().otherVersions().stream()
-                        .map(theirs -> theirs.describeMismatch("the source at " + Address.toString(source.address))))
-                .findFirst();
     }
 
     /**
@@ -298,7 +193,7 @@ final class SourceSelector {
     private void moveTo(FeedSource next) {
         if (next != active) {
             // One that is overloaded falls silent now and then, and must not win the reader back while it settles.
-            active.crowdedUntilNs = nowNs + Math.max(lag.onMoved(), activeHasServed ? GAP_NS : 0);
+            active.demote(Fitness.CROWDED_FOLLOWER, nowNs + Math.max(lag.onMoved(), activeHasServed ? GAP_NS : 0));
             activeHasServed = false;
             active = next;
         }
@@ -317,78 +212,6 @@ final class SourceSelector {
             index++;
         }
         return index;
-    }
-
-    private long expiredEnd() {
-        long end = -1;
-        for (FeedSource source : sources) {
-            end = fitness(source) == Fitness.SILENT ? end : Math.max(end, source.expiredEnd);
-        }
-        return end;
-    }
-
-    /**
-     * A node that has not got that far, or cannot read it, has no say: it may be waiting for the very same bytes. Nor has one
-     * that supplies nothing of what has expired, as its disk may hang.
-     */
-    private long oldestIfGone() {
-        long oldest = NEVER;
-        for (FeedSource source : sources) {
-            boolean past = fitness(source) != Fitness.SILENT && source.commit > needed;
-            boolean hasSay = source.oldest <= needed ? source.stuckAt != needed : !source.has(Feeds.RELAY);
-            if (past && hasSay && !(fitness(source) == Fitness.STALLED && expiredEnd() > needed)) {
-                oldest = Math.min(oldest, source.oldest);
-            }
-        }
-        return needed >= 0 && oldest != NEVER && oldest > needed ? oldest : -1;
-    }
-
-    private boolean onlyARelayPastItAnswers() {
-        boolean anyIsPast = false;
-        for (FeedSource source : sources) {
-            if (fitness(source) != Fitness.SILENT) {
-                if (!source.has(Feeds.RELAY) || source.holds(needed)) {
-                    return false;
-                }
-                anyIsPast |= source.has(Feeds.CURRENT) && needed >= 0 && needed < source.oldest;
-            }
-        }
-        return anyIsPast;
-    }
-
-    private boolean isFinal(long sinceNs) {
-        if (sinceNs == NEVER) {
-            return false;
-        }
-        boolean anyGreets = false;
-        for (FeedSource source : sources) {
-            anyGreets |= source.isGreeting();
-        }
-        return attentiveNs - sinceNs >= (anyGreets ? MISSING_DESPITE_A_GREETING_NS : MISSING_IS_FINAL_NS);
-    }
-
-    private boolean anyMayKnowPlace() {
-        for (FeedSource source : sources) {
-            boolean isNode = fitness(source) != Fitness.SILENT && !source.has(Feeds.RELAY);
-            if (isNode && !source.missesPlace && (needed < 0 ? source.has(Feeds.CURRENT) : source.holds(needed))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private boolean nobodyHasIt() {
-        boolean anyMisses = false;
-        for (FeedSource source : sources) {
-            boolean misses = nowNs < source.missingUntilNs && source.stuckAt == needed;
-            boolean answers = fitness(source) != Fitness.SILENT;
-            if (!misses && answers && source.holds(needed)) {
-                return false;
-            }
-            anyMisses |= misses
-                    || (answers && source.knowsWhatIsMissing && source.expiredEnd <= needed && needed < source.oldest);
-        }
-        return anyMisses;
     }
 
     private boolean isRecent(FeedSource source) {

@@ -39,14 +39,12 @@ public final class Upstream implements AutoCloseable {
     private final Wire wire;
     private final SourceMonitor monitor;
     private final SourceListener listener;
-    private final SourceDiagnosis diagnosis;
     private final SourceSelector sourceSelector;
     private final LongFunction<FeedSource> sourceOpener;
     private final StreamFilter filter;
     private final FlowReceiver flow;
     private final MulticastReceiver multicast;
     private final StatusSender statusSender;
-    private final SeekRequest seekRequest = new SeekRequest();
 
     private final SweepRider rider;
 
@@ -73,20 +71,18 @@ public final class Upstream implements AutoCloseable {
         FeedSource[] sources = addresses.stream().map(sourceOpener::apply).toArray(FeedSource[]::new);
         this.sourceSelector = new SourceSelector(
                 sources, wantsRelay, needsFirst, key.grant().role() != Grant.Role.NODE, new LagDetector(random));
-        this.filter = new StreamFilter(sourceSelector, key.grant().role() == Grant.Role.ADMIN);
-        this.flow = new FlowReceiver(wire);
+        this.monitor = new SourceMonitor(host, key.grant(), random, settings.segmentBytes(), wire, socket, sourceSelector);
+        this.filter = monitor.filter;
+        this.flow = monitor.flow;
+        this.statusSender = monitor.statusSender;
         this.multicast = new MulticastReceiver(network, wire, socket, key, flow);
-        this.statusSender = new StatusSender(host, wire, socket, flow, filter);
-        this.monitor = new SourceMonitor(
-                key.grant(), random, wire, socket, sourceSelector, filter, flow, seekRequest, statusSender);
         this.rider = new SweepRider(host, sweepers, monitor, sourceOpener);
         this.listener =
                 new SourceListener(host, key.grant(), random, settings.segmentBytes(), monitor, multicast, rider);
-        this.diagnosis = new SourceDiagnosis(monitor, sourceSelector, settings.segmentBytes());
     }
 
     public SourceDiagnosis diagnosis() {
-        return diagnosis;
+        return monitor.diagnose();
     }
 
     /** The latest history in which any source has had something committed. */
@@ -207,7 +203,7 @@ public final class Upstream implements AutoCloseable {
         flow.stop();
         monitor.restart(atNs);
         statusSender.readPosition = -1;
-        seekRequest.start(from);
+        monitor.seekRequest.start(from);
     }
 
     /** As {@link #seek}, for a reader that has read nothing, and so has no history yet, even if it knows its stream. */
@@ -217,7 +213,7 @@ public final class Upstream implements AutoCloseable {
     }
 
     public Place place() {
-        return seekRequest.place();
+        return monitor.seekRequest.place();
     }
 
     /** Starts to fill the ring from that position, as far as each {@link #poll} allows. */
@@ -259,7 +255,7 @@ public final class Upstream implements AutoCloseable {
     public void stop() {
         flow.stop();
         statusSender.readPosition = -1;
-        seekRequest.stop();
+        monitor.seekRequest.stop();
         for (FeedSource source : sourceSelector.sources) {
             source.leave(wire, socket);
         }
@@ -361,7 +357,7 @@ public final class Upstream implements AutoCloseable {
 
     /** Whether the source is answering, and has what is needed or may yet get it. */
     public boolean isServed() {
-        return monitor.isServed();
+        return monitor.judge().isServed();
     }
 
     /** The ring is free up to {@code newLimit}, which never goes back within a flow. */
