@@ -229,10 +229,12 @@ public final class Upstream implements AutoCloseable {
      */
     public TermBuffers ride(Ring into, long position, boolean isLate, long atNs) {
         monitor.nowNs = atNs;
-        if (!isLate) {
+        // A seat would only put off the verdict on a position that no node has.
+        boolean wantsSeat = isLate && !diagnosis().seemsGone();
+        if (!wantsSeat) {
             rider.close();
         }
-        TermBuffers sweep = isLate ? rider.poll(position, atNs) : null;
+        TermBuffers sweep = wantsSeat ? rider.poll(position, atNs) : null;
         if (sweep != null && flow.isOn()) {
             flow.stop();
             monitor.restart(atNs);

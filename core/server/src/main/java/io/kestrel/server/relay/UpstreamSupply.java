@@ -40,7 +40,8 @@ final class UpstreamSupply implements Sweep.Supply {
         if (upstream.isBroken(link, chain.position())) {
             upstream.distrust(chain.position(), nowNs);
         }
-        return chain.position();
+        // The riders learn why by themselves, and should not wait for that.
+        return upstream.diagnosis().seemsGone() ? -1 : chain.position();
     }
 
     @Override
