@@ -60,6 +60,7 @@ final class ExtractSender {
     private int roomBytes;
     private int freeBytes;
     private long sampleEnd;
+    private long runStart;
     private long runEnd;
     private int runAt;
 
@@ -137,12 +138,10 @@ final class ExtractSender {
             int frame = index.frameOffset(entry);
             int messages = index.messagesBefore(entry);
             if (keptEnd < frame) {
-                Frame.putSkipped(header, 0, frame - keptEnd, messages - countedMessages, index.isTimeUncertain(entry));
-                put(stride + keptEnd, header, 0, Frame.HEADER_BYTES);
+                putSkipped(stride + keptEnd, frame - keptEnd, messages - countedMessages, index.isTimeUncertain(entry));
             }
-            int word = index.bytes.getInt(frame);
-            keptEnd = frame + Frame.bytes(Frame.payloadBytesOf(word));
-            countedMessages = messages + (Frame.isMessage(Frame.typeOf(word)) ? 1 : 0);
+            keptEnd = index.frameEnd(entry);
+            countedMessages = messages + (index.isMessage(entry) ? 1 : 0);
             put(stride + frame, index.bytes, frame, keptEnd - frame);
         }
         if (isOpen) {
@@ -158,8 +157,21 @@ final class ExtractSender {
         }
     }
 
+    private void putSkipped(long start, int bytes, int messages, boolean isTimeUncertain) {
+        if (fitsWhole(start, Frame.HEADER_BYTES)) {
+            Frame.putSkipped(wire.out(), append(start, Frame.HEADER_BYTES), bytes, messages, isTimeUncertain);
+        } else {
+            Frame.putSkipped(header, 0, bytes, messages, isTimeUncertain);
+            put(start, header, 0, Frame.HEADER_BYTES);
+        }
+    }
+
     /** Adds whatever of that piece of the image lies in the wanted range. */
     private void put(long start, DirectBuffer from, int fromOffset, int length) {
+        if (fitsWhole(start, length)) {
+            wire.out().putBytes(append(start, length), from, fromOffset, length);
+            return;
+        }
         for (long at = Math.max(start, sentEnd); at < Math.min(start + length, wantedEnd); ) {
             if (!isOpen) {
                 begin(at);
@@ -167,16 +179,29 @@ final class ExtractSender {
                 finish(Math.min(at, sampleEnd));
                 continue;
             }
-            if (at != runEnd) {
-                runAt = extend(Feeds.RUN_HEADER_BYTES);
-                wire.out().putLong(runAt, at - sentEnd);
-            }
-            runEnd = Math.min(Math.min(start + length, wantedEnd), Math.min(sampleEnd, at + freeBytes));
-            int bytes = (int) (runEnd - at);
-            wire.out().putBytes(extend(bytes), from, fromOffset + (int) (at - start), bytes);
-            wire.out().putInt(runAt + Integer.BYTES, wire.out().getInt(runAt + Integer.BYTES) + bytes);
-            at = runEnd;
+            int fitting = freeBytes - (at == runEnd ? 0 : Feeds.RUN_HEADER_BYTES);
+            int bytes = (int) (Math.min(Math.min(start + length, wantedEnd), Math.min(sampleEnd, at + fitting)) - at);
+            wire.out().putBytes(append(at, bytes), from, fromOffset + (int) (at - start), bytes);
+            at += bytes;
         }
+    }
+
+    private boolean fitsWhole(long start, int length) {
+        return isOpen
+                && start >= sentEnd
+                && start + length <= Math.min(wantedEnd, sampleEnd)
+                && length + Feeds.RUN_HEADER_BYTES <= freeBytes;
+    }
+
+    /** Makes room for so many bytes of the image, in the open run if they go on from it. Returns their place in the datagram. */
+    private int append(long start, int bytes) {
+        if (start != runEnd) {
+            runAt = extend(Feeds.RUN_HEADER_BYTES);
+            runStart = start;
+        }
+        runEnd = start + bytes;
+        wire.out().putLong(runAt, runStart - sentEnd | runEnd - runStart << Integer.SIZE);
+        return extend(bytes);
     }
 
     /** A datagram has one commit time, which is that of its first bytes that are not zeros. */

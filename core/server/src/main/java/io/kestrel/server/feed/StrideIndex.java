@@ -13,12 +13,15 @@ import org.agrona.concurrent.UnsafeBuffer;
  * filtered reader wants. The stream is thus copied, verified and walked once for all of a feed's readers, and each pays only for its own.
  */
 final class StrideIndex {
-    // An entry: its frame's offset, and its batch's; how many messages precede it in its batch; whether its timestamp
-    // is uncertain.
+    // An entry: where its frame starts and ends, and its batch starts; and a word with how many messages precede it in
+    // its batch, and two flags. A turn thus reads of a frame only what it copies, and no load waits for another.
     private static final int FRAME = 0;
-    private static final int BATCH = 4;
-    private static final int MESSAGES_BEFORE = 8;
-    private static final int IS_UNCERTAIN = 12;
+    private static final int FRAME_END = 4;
+    private static final int BATCH = 8;
+    private static final int COUNT = 12;
+    private static final int IS_MESSAGE = 1;
+    private static final int IS_UNCERTAIN = 2;
+    private static final int FLAG_BITS = 2;
     private static final int ENTRY_BYTES = 16;
 
     final UnsafeBuffer bytes;
@@ -78,22 +81,30 @@ final class StrideIndex {
     void extendTo(long copiedEnd) {
         while (chain.extend(bytes, (int) (end() - stride), copiedEnd - end()) == Chain.Link.JOINED) {
             Batch batch = chain.batch();
-            batchOffsets.addInt((int) (batch.position() - stride));
-            int messages = 0;
-            boolean isUncertain = false;
-            while (batch.nextFrame()) {
-                isUncertain |= batch.type() == Frame.UNCERTAIN_TIMESTAMP;
-                if (batch.isMessage() || Frame.isEvent(batch.type())) {
-                    int at = entryCount++ * ENTRY_BYTES;
-                    entries = withRoom(entries, at + ENTRY_BYTES);
-                    entries.putInt(at + FRAME, (int) (batch.framePosition() - stride));
-                    entries.putInt(at + BATCH, (int) (batch.position() - stride));
-                    entries.putInt(at + MESSAGES_BEFORE, messages);
-                    entries.putInt(at + IS_UNCERTAIN, isUncertain ? 1 : 0);
-                    messages += batch.isMessage() ? 1 : 0;
+            int start = (int) (batch.position() - stride);
+            batchOffsets.addInt(start);
+            for (int count = 0; batch.nextFrame(); ) {
+                int type = batch.type();
+                int frame = (int) (batch.framePosition() - stride);
+                int next = frame + Frame.bytes(batch.payloadBytes());
+                count |= type == Frame.UNCERTAIN_TIMESTAMP ? IS_UNCERTAIN : 0;
+                if (Frame.isMessage(type)) {
+                    addEntry(frame, next, start, count | IS_MESSAGE);
+                    count += 1 << FLAG_BITS;
+                } else if (Frame.isEvent(type)) {
+                    addEntry(frame, next, start, count);
                 }
             }
         }
+    }
+
+    private void addEntry(int frame, int frameEnd, int batch, int count) {
+        int at = entryCount++ * ENTRY_BYTES;
+        entries = withRoom(entries, at + ENTRY_BYTES);
+        entries.putInt(at + FRAME, frame);
+        entries.putInt(at + FRAME_END, frameEnd);
+        entries.putInt(at + BATCH, batch);
+        entries.putInt(at + COUNT, count);
     }
 
     /** Marks the new entries for those readers; or all entries again, if the one who asks has joined since they were marked. */
@@ -151,17 +162,25 @@ final class StrideIndex {
         return entries.getInt(entry * ENTRY_BYTES + FRAME);
     }
 
+    int frameEnd(int entry) {
+        return entries.getInt(entry * ENTRY_BYTES + FRAME_END);
+    }
+
+    boolean isMessage(int entry) {
+        return (entries.getInt(entry * ENTRY_BYTES + COUNT) & IS_MESSAGE) != 0;
+    }
+
     int batchOffset(int entry) {
         return entries.getInt(entry * ENTRY_BYTES + BATCH);
     }
 
     /** Within its batch. */
     int messagesBefore(int entry) {
-        return entries.getInt(entry * ENTRY_BYTES + MESSAGES_BEFORE);
+        return entries.getInt(entry * ENTRY_BYTES + COUNT) >>> FLAG_BITS;
     }
 
     boolean isTimeUncertain(int entry) {
-        return entries.getInt(entry * ENTRY_BYTES + IS_UNCERTAIN) != 0;
+        return (entries.getInt(entry * ENTRY_BYTES + COUNT) & IS_UNCERTAIN) != 0;
     }
 
     private UnsafeBuffer withRoom(UnsafeBuffer buffer, int neededBytes) {
