@@ -123,7 +123,6 @@ final class ExtractSender {
         long stride = index.stride();
         boundary.wrap(index.bytes, (int) (index.batchAt(Math.min(emptyUntil, index.end() - 1)) - stride));
         int entry = index.nextWanted(reader, index.entryFrom(boundary.position()));
-        index.prefetch(reader, entry, isRun ? maxBytes : 0);
         int keptEnd = -1;
         int countedMessages = 0;
         for (; entry >= 0 && stride + keptEnd < wantedEnd; entry = index.nextWanted(reader, entry + 1)) {

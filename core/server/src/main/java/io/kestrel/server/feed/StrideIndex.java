@@ -32,9 +32,6 @@ final class StrideIndex {
     /** By the same count: until when the cache takes this for the front of readers that are moving on. */
     long leadsUntil;
 
-    /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
-    int prefetched;
-
     private final Memory memory;
     private final Chain chain;
     private final IntArrayList batchOffsets = new IntArrayList();
@@ -141,22 +138,6 @@ final class StrideIndex {
             }
         }
         return -1;
-    }
-
-    /**
-     * Touches the frames that the reader wants, from that entry on, up to about so many bytes. These loads overlap, whereas copying the
-     * frames one by one would wait for each.
-     */
-    void prefetch(int reader, int from, int maxBytes) {
-        int leftBytes = maxBytes;
-        int sum = 0;
-        for (int entry = from; entry >= 0 && leftBytes > 0; entry = nextWanted(reader, entry + 1)) {
-            int start = frameOffset(entry);
-            int end = frameEnd(entry);
-            sum += bytes.getByte(start) + bytes.getByte((start + end) >>> 1) + bytes.getByte(end - 1);
-            leftBytes -= end - start;
-        }
-        prefetched += sum;
     }
 
     /** The start of the batch that holds that position, which must be before {@link #end}. */
