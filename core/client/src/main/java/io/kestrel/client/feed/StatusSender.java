@@ -1,5 +1,6 @@
 package io.kestrel.client.feed;
 
+import io.kestrel.transport.Feeds;
 import io.kestrel.log.Filter;
 import io.kestrel.transport.FilterTransfer;
 import io.kestrel.transport.Host;
@@ -90,7 +91,9 @@ final class StatusSender {
     long report(FeedSource active, long spreadNs, long nowNs) {
         long news = Math.max(flow.progress() - toldProgress, flow.progress() + flow.roomBytes() - toldLimit);
         // A node times the answers of those that trail, and would take a late one for a queue on its link.
-        boolean trails = active.commit - receiveWindow.received() >= STATUS_BYTES;
+        // A relay does not, and a filtered reader trails by that much between any two turns.
+        boolean trails = active.commit - receiveWindow.received() >= STATUS_BYTES
+                && (readerFilter == null || !active.has(Feeds.RELAY));
         long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + (trails ? 0 : 2 * spreadNs) : NEVER;
         if (news >= (isInGroup && !trails ? GROUP_STATUS_BYTES : STATUS_BYTES)
                 || toldLimit < 0

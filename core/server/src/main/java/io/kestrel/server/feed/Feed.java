@@ -227,7 +227,7 @@ public final class Feed implements Worker {
         strides.serve(bytes == 0, nowNs);
         auth.poll(bytes == 0, nowNs);
         socket.flush();
-        meter.onSent(bytes);
+        meter.onCycle(nowNs, bytes);
         if (nowNs >= sweepDueNs) {
             sweep();
         }

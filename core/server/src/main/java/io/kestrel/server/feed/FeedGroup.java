@@ -20,6 +20,10 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class FeedGroup {
     private static final int CROWD = 64;
+
+    /** So many relays or peers count as a crowd. A thread can send each of them three times the stream's peak rate. */
+    private static final int COPIES_PER_FEED = 2;
+
     private static final int PLACES_FOR_PEERS = 64;
     /** A session can be closed only by its own feed, so one that displaces it is let in first. */
     private static final int MAX_DISPLACING = 16;
@@ -57,12 +61,12 @@ public final class FeedGroup {
      * It counts challenges, not sessions: readers that come all at once are challenged before any has a session. A busy
      * feed is passed over if there is another, as a catch-up needs most of a thread.
      */
-    synchronized int assignPort() {
+    synchronized int assignPort(boolean keepsCopy) {
         while (Integer.bitCount(busyFeeds) < addresses.size() && (busyFeeds >> nextFeed() & 1) != 0) {
             dealt += CROWD - dealt % CROWD;
         }
         int feed = nextFeed();
-        dealt++;
+        dealt += keepsCopy ? CROWD / COPIES_PER_FEED : 1;
         return Address.port(addresses.get(feed));
     }
 

@@ -100,7 +100,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
 
     /** How long a round of all the readers may take. */
     int spreadUs() {
-        return readers * SPREAD_US_PER_READER;
+        return Math.max(readers * SPREAD_US_PER_READER, (int) TimeUnit.NANOSECONDS.toMicros(gatherNs));
     }
 
     /** The most that this reader may have on its way. One that trails is held by a rate, and may be far away. On a long path a share counts for each millisecond. */
@@ -171,13 +171,13 @@ final class SubscriberSessions implements Acceptor.Sessions {
     }
 
     /**
-     * In a crowd's round, a relay would get so little that it could not take that crowd over. So a few relays among many readers have
-     * as many turns again in each cycle. Returns how many bytes went.
+     * In a crowd's round, a relay would get so little that it could not take that crowd over. So in each cycle the relays
+     * first have twice as many turns as there are other readers, up to a round's. Returns how many bytes went.
      */
     private int serveRelaysFirst(TrafficClass traffic, int allowedBytes, long commit, long nowNs) {
         int bytes = 0;
-        boolean areFew = !relays.isEmpty() && readers > PROMPT_READERS * relays.size();
-        for (int turns = 0, idle = 0; areFew && turns < TURNS_PER_CYCLE && idle < relays.size(); turns++) {
+        int mostTurns = Math.min(TURNS_PER_CYCLE, 2 * (readers - relays.size()));
+        for (int turns = 0, idle = 0; turns < mostTurns && idle < relays.size(); turns++) {
             nextRelay = (nextRelay + 1) % relays.size();
             SubscriberSession relay = relays.get(nextRelay);
             int wholeBytes = (allowedBytes - bytes) / feed.supplyBytes * feed.supplyBytes;
@@ -248,7 +248,9 @@ final class SubscriberSessions implements Acceptor.Sessions {
         readersBehind = behind;
         // A relay's readers are spread over all its feeds from the first one on, so they count together.
         long crowd = feed.isRelay() ? feed.counters.get(Counter.SUBSCRIBERS) : readers;
-        gatherNs = crowd > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos(spreadUs()) : 0;
+        long leastNs = TimeUnit.MICROSECONDS.toNanos((long) readers * SPREAD_US_PER_READER);
+        long loadedNs = feed.indexes.readers.numbers() > 0 ? feed.meter.paceAfter(gatherNs) : 0;
+        gatherNs = crowd > PROMPT_READERS && readers > 0 ? Math.max(leastNs, loadedNs) : 0;
         onChanged();
     }
 
@@ -317,7 +319,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
 
     @Override
     public int assignPort(Grant grant, int gateway) {
-        return feed.multicastsTo(grant) ? Address.port(feed.socket.address()) : feed.feedGroup.assignPort();
+        return feed.multicastsTo(grant) ? Address.port(feed.socket.address()) : feed.feedGroup.assignPort(grant.keepsCopy());
     }
 
     @Override

@@ -16,11 +16,11 @@ class FeedGroupTest {
     @Test
     void newReaderPassesOverABusyFeedUnlessAllAreBusy() {
         FeedGroup ofTwo = new FeedGroup(HOST, SETTINGS, List.of(1L, 2L), null);
-        assertThat(ofTwo.assignPort()).isEqualTo(1);
+        assertThat(ofTwo.assignPort(false)).isEqualTo(1);
         ofTwo.setBusy(1, true);
-        assertThat(ofTwo.assignPort()).isEqualTo(2);
+        assertThat(ofTwo.assignPort(false)).isEqualTo(2);
         ofTwo.setBusy(2, true);
-        assertThat(IntStream.range(0, 128).map(_ -> ofTwo.assignPort()).filter(port -> port == 1))
+        assertThat(IntStream.range(0, 128).map(_ -> ofTwo.assignPort(false)).filter(port -> port == 1))
                 .hasSize(64);
     }
 }
