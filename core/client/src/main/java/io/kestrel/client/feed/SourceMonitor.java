@@ -29,6 +29,7 @@ final class SourceMonitor {
     private final boolean isNode;
 
     private long reviewDueNs = Long.MIN_VALUE;
+    private long reviewedNs;
     private long startedNs;
     private long pass;
     /** Null unless the sources follow the members. */
@@ -64,6 +65,10 @@ final class SourceMonitor {
     /** Sends what is due. With {@code hasNews}, datagrams have come or the ring has more room. */
     void poll(boolean hasNews) {
         if (isWanted() && (hasNews || nowNs >= dueNs)) {
+            if (reviewedNs < nowNs - SourceSelector.GAP_NS) {
+                // What the reader has missed in a pause of its own is not its source's fault.
+                sourceSelector.forgetLag();
+            }
             boolean hasFallenSilent = !isNode && silenceDetector.poll(sourceSelector.active(), flow, spreadNs, nowNs);
             if (hasFallenSilent || nowNs >= reviewDueNs) {
                 review();
@@ -172,6 +177,7 @@ final class SourceMonitor {
                 ask(source, ownGapNs);
             }
         }
+        reviewedNs = nowNs;
         reviewDueNs = nowNs + urgentGapNs / 2;
     }
 

@@ -72,6 +72,11 @@ final class SourceSelector {
         active.demote(Fitness.CROWDED_FOLLOWER, avoidsCrowds && lag.isStranded() ? NEVER : Long.MIN_VALUE);
     }
 
+    void forgetLag() {
+        lag.restart();
+        active.demote(Fitness.CROWDED_FOLLOWER, Long.MIN_VALUE);
+    }
+
     /** The active source is too slow. Any other is tried, unless it has lately been found to be no faster. */
     void onTooSlow(long bytesPerSecond) {
         for (FeedSource source : sources) {
