@@ -154,17 +154,24 @@ final class FeedSource {
     boolean beginAsking(long gapNs, long nowNs) {
         checkTicket(nowNs);
         ticket.renewIfDue(nowNs);
-        boolean isForgotten = nowNs - askedNs > Feeds.SESSION_TIMEOUT_NS;
-        if (session == null || isForgotten || isSilentFor(2 * SourceSelector.SILENCE_NS, nowNs)) {
+        if (!hasSession(nowNs) || isSilentFor(2 * SourceSelector.SILENCE_NS, nowNs)) {
             handshake.start(nowNs);
             handshake.poll(false, nowNs);
         }
         if (session == null || nowNs - askedNs < gapNs) {
             return false;
         }
-        askedNs = nowNs;
         askedSinceNs = Math.min(askedSinceNs, nowNs);
+        if (!hasSession(nowNs)) {
+            return false;
+        }
+        askedNs = nowNs;
         return true;
+    }
+
+    /** A source forgets a reader that has not asked for long, and would count a datagram of that session as malformed. */
+    private boolean hasSession(long nowNs) {
+        return session != null && nowNs - askedNs <= Feeds.SESSION_TIMEOUT_NS;
     }
 
     void askSoon(long nowNs) {
@@ -255,11 +262,11 @@ final class FeedSource {
     }
 
     /** Tells it to forget this reader. */
-    void leave(Wire wire, Socket socket) {
-        if (session != null) {
+    void leave(Wire wire, Socket socket, long nowNs) {
+        if (hasSession(nowNs)) {
             session.sayBye(wire, socket);
-            session = null;
         }
+        session = null;
         onAnswer();
     }
 

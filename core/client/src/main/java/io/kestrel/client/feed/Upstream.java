@@ -259,7 +259,7 @@ public final class Upstream implements AutoCloseable {
         statusSender.readPosition = -1;
         monitor.seekRequest.stop();
         for (FeedSource source : sourceSelector.sources) {
-            source.leave(wire, socket);
+            source.leave(wire, socket, monitor.nowNs);
         }
         socket.flush();
     }
