@@ -81,7 +81,7 @@ final class ExtractSender {
     /** For the next {@link #send} or {@link #repair}, whose datagrams hold no more than {@code mostBytes} each. Only a run's may be jumbo frames. */
     void readFrom(StrideIndex source, boolean comesFromArchive, int mostBytes, boolean asRun, long atNs) {
         index = source;
-        index.mark(feed.indexes.readers, reader);
+        index.markFor(reader);
         isFromArchive = comesFromArchive;
         maxBytes = mostBytes;
         isRun = asRun;

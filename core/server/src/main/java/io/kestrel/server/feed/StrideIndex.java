@@ -32,6 +32,7 @@ final class StrideIndex {
     /** By the same count: until when the cache takes this for the front of readers that are moving on. */
     long leadsUntil;
 
+    private final FilteredReaders audience;
     private final Memory memory;
     private final Chain chain;
     private final IntArrayList batchOffsets = new IntArrayList();
@@ -47,7 +48,8 @@ final class StrideIndex {
     private int markedEntries;
     private long markedJoins;
 
-    StrideIndex(Memory memory, Geometry geometry) {
+    StrideIndex(Memory memory, Geometry geometry, FilteredReaders audience) {
+        this.audience = audience;
         this.memory = memory;
         this.bytes = memory.allocate(geometry.strideBytes());
         this.entries = memory.allocate(ENTRY_BYTES);
@@ -95,6 +97,7 @@ final class StrideIndex {
                     addEntry(frame, next, start, count);
                 }
             }
+            mark();
         }
     }
 
@@ -107,9 +110,14 @@ final class StrideIndex {
         entries.putInt(at + COUNT, count);
     }
 
-    /** Marks the new entries for those readers; or all entries again, if the one who asks has joined since they were marked. */
-    void mark(FilteredReaders audience, int asking) {
-        if (markedEntries == 0 || markedJoins < audience.joinOf(asking)) {
+    /** Marks all entries again, if that reader has joined since they were marked. */
+    void markFor(int reader) {
+        markedEntries = markedJoins < audience.joinOf(reader) ? 0 : markedEntries;
+        mark();
+    }
+
+    private void mark() {
+        if (markedEntries == 0) {
             markedJoins = audience.joins();
             readers = audience.numbers();
             markedEntries = 0;

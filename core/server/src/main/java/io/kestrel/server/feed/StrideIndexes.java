@@ -100,7 +100,7 @@ final class StrideIndexes {
             chosen = chosen == null || index.usedAt < chosen.usedAt ? index : chosen;
         }
         if (indexes.size() < Math.clamp((long) CAPACITY_PER_READER * readers.numbers(), MIN_CAPACITY, MAX_CAPACITY)) {
-            chosen = new StrideIndex(memory, geometry);
+            chosen = new StrideIndex(memory, geometry, readers);
             indexes.add(chosen);
         }
         chosen.reset(stride);
