@@ -10,8 +10,8 @@ final class FeedMeter {
 
     private static final long MOVING_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** At the peak a turn then covers a whole stride, and can grow no further. */
-    private static final long MAX_PACE_NS = TimeUnit.MILLISECONDS.toNanos(4);
+    /** At the peak, a reader of ten topics in 5,000 then fills about one turn. */
+    private static final long MAX_PACE_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
     private static final double HIGH_LOAD = 1.0 / 3;
     private static final double LOW_LOAD = 1.0 / 5;

@@ -14,6 +14,9 @@ import org.agrona.DirectBuffer;
  * strides are being indexed a little behind it, as an elevator's passenger does. The hindmost thus takes along all whom it reaches.
  */
 final class StrideIndexes {
+    /** The most that a turn covers. */
+    static final int TURN_STRIDES = 3;
+
     private static final int MIN_CAPACITY = 8;
     private static final int MAX_CAPACITY = 64;
     private static final int CAPACITY_PER_READER = 4;
@@ -105,7 +108,7 @@ final class StrideIndexes {
         }
         chosen.reset(stride);
         chosen.usedAt = uses;
-        chosen.leadsUntil = uses + readers.numbers();
+        chosen.leadsUntil = uses + (TURN_STRIDES + 1L) * readers.numbers();
         return chosen;
     }
 }

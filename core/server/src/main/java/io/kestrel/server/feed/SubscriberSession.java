@@ -21,7 +21,7 @@ final class SubscriberSession {
     private static final Logger LOG = LoggerFactory.getLogger(SubscriberSession.class);
     static final int TURN_BYTES = 62_000;
     private static final int GATHER_BYTES = TURN_BYTES / 2;
-    private static final int MAX_GATHER_SPAN = 1 << 20;
+    private static final int MAX_GATHER_SPAN = StrideIndexes.TURN_STRIDES << 20;
 
     private static final int REPAIR_TURN_BYTES = 16 << 10;
     private static final long FREE_REPAIR_BYTES_PER_SECOND = 256 << 10;
@@ -241,7 +241,8 @@ final class SubscriberSession {
         long covered = sender.examined() - examined;
         if (covered > 0) {
             turnDueNs = atNs + gatherNs;
-            gatherSpan = Math.clamp(GATHER_BYTES * covered / Math.max(1, fresh), GATHER_BYTES, MAX_GATHER_SPAN);
+            int gatherBytes = sender.isFiltered() ? TURN_BYTES * 7 / 8 : GATHER_BYTES;
+            gatherSpan = Math.clamp(gatherBytes * covered / Math.max(1, fresh), GATHER_BYTES, MAX_GATHER_SPAN);
         }
         if (fresh > 0) {
             freshBytes = Math.min(TURN_BYTES, freshBytes + fresh);

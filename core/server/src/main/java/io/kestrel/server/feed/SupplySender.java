@@ -173,10 +173,10 @@ final class SupplySender implements SendWindow.Source {
         if (!isFiltered) {
             return sendWindow.advance(end, turnBytes, this);
         }
-        // However little a filter passes, a turn looks through no more than a stride's length.
+        // However little a filter passes, a turn looks through only a few strides.
         turnCommit = end;
         turnEnd =
-                Math.min(Math.min(end, roomEnd), sent() + feed.reader.geometry().strideBytes());
+                Math.min(Math.min(end, roomEnd), sent() + (long) StrideIndexes.TURN_STRIDES * feed.reader.geometry().strideBytes());
         // The headers of runs can make an extract longer than its range.
         long available = ledger.offsetOf(end) + session.datagramBytes();
         return turnEnd > sent() && !ledger.isFull() ? sendWindow.advance(available, turnBytes, this) : 0;
