@@ -206,14 +206,21 @@ public final class ExtractReceiver {
         long end = position + length;
         // An extract that has been dropped ends before it starts, and may precede those that replace it.
         for (Extract each = first; each != null && (each.from < end || each.to <= each.from); each = each.next) {
-            for (int run = each.unreadRun; each.hasRun(run) && each.startOf(run) < end; run = each.after(run)) {
-                long start = Math.max(position, each.startOf(run));
-                int bytes = (int) (Math.min(end, each.endOf(run)) - start);
+            for (int run = each.unreadRun; each.hasRun(run); ) {
+                long runStart = each.startOf(run);
+                if (runStart >= end) {
+                    break;
+                }
+                int data = run + Feeds.RUN_HEADER_BYTES;
+                run = each.after(run);
+                long runEnd = Math.min(each.to, runStart + run - data);
+                long start = Math.max(position, runStart);
+                int bytes = (int) (Math.min(end, runEnd) - start);
                 if (bytes > 0) {
-                    int data = run + Feeds.RUN_HEADER_BYTES + (int) (start - each.startOf(run));
-                    into.putBytes((int) (start - position), each.runs, data, bytes);
+                    into.putBytes((int) (start - position), each.runs, data + (int) (start - runStart), bytes);
                     filled = Math.max(filled, (int) (start - position) + bytes);
                 }
+                each.unreadRun = into != header && runEnd <= end ? run : each.unreadRun;
             }
         }
         return filled;
