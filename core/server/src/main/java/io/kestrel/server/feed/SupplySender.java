@@ -23,7 +23,10 @@ import io.kestrel.transport.wire.SeatRequestDecoder;
  */
 final class SupplySender implements SendWindow.Source {
 
-    /** For a relay that is busy. Each turn wakes the reader, and draws a status from it. */
+    /**
+     * For a relay that is busy, as each turn wakes the reader, and draws a status from it. Also for filtered readers, so that those of busy
+     * topics get as far in a round as the others, and go on sharing their indexes.
+     */
     private static final int LONG_TURN_BYTES = 4 * SubscriberSession.TURN_BYTES;
 
     final ReaderFilter filter;
@@ -169,7 +172,8 @@ final class SupplySender implements SendWindow.Source {
 
     /** Sends one turn's new bytes from before {@code end}, and returns how many went. */
     int advance(long end, int maxBytes) {
-        int turnBytes = Math.min(maxBytes, feed.meter.isBusy() ? LONG_TURN_BYTES : SubscriberSession.TURN_BYTES);
+        boolean isLong = isFiltered || feed.meter.isBusy();
+        int turnBytes = Math.min(maxBytes, isLong ? LONG_TURN_BYTES : SubscriberSession.TURN_BYTES);
         if (!isFiltered) {
             return sendWindow.advance(end, turnBytes, this);
         }
