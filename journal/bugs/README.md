@@ -541,3 +541,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-854: a running node takes the seals and the order of old copies](loss-854-a-running-node-takes-a-forks-order.md)
 - [loss-883: a fork's order deletes what a true node has set aside](loss-883-a-fork-expires-what-a-true-node-set-aside.md)
 - [other-884: a store that had just been added counted as down](other-884-a-claimed-store-counted-as-down.md)
+- [hang-886: one key's filters took all the room](hang-886-one-keys-filters-took-all-the-room.md)
+- [hang-887: a sweep put off the news of an expiry](hang-887-a-sweep-put-off-the-news-of-an-expiry.md)

@@ -30,7 +30,7 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
             case "terms" ->
                 "How many segments of the newest stream a node or relay keeps in memory. Together they may take up to 1GiB. Readers that are further behind are served from the archive.";
             case "mtu" ->
-                "The largest IP packet to send, in bytes. Where two ends differ, the lesser counts. With auto it is 1500, but a leader sends its log in packets of up to 9000 where it finds that they pass.";
+                "The largest IP packet to send, in bytes. Where two ends differ, the lesser counts. With auto it is 1500, but the log and the stream go in packets of up to 9000 where those are found to pass.";
             case "election_timeout" ->
                 "The longest that a leader may be silent before the others replace it. If this is 30ms or less, a leader that has been steady for some seconds gets only 10 to 15ms. A leader whose process dies is replaced at once.";
             case "lanes" -> "How many of a node's threads take in publishers' datagrams.";

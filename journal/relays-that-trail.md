@@ -1,0 +1,41 @@
+# Relays that trail must gain on the stream
+
+**Problem.** Four relays that had been frozen for 2 s at the peak [never gained on the stream](the-crowd-at-full-size.md#what-went-wrong-at-full-size) (slow-885). To read at three times its rate, they need 3.5 GB/s in all.
+
+## Where the time went
+
+A trace printed each feed's processor time and sleep, the disk's window, and each reader's lag, three times a second.
+
+**Wrong guess:** that the disk's scheduler held the replays back, as a first profile showed the feed only half busy. Its window was never full. The feed never slept either, and had been waiting for a core.
+The trace showed four causes.
+
+| cause | evidence |
+|---|---|
+| A thread sent about 1 GB/s for each second on a core. | At an MTU of 1,500, the cipher took 33%, the kernel 31%, copies 12%, and the rest was flat. |
+| All of a node's relays had one thread. | A node dealt its feeds 64 readers at a time, and a relay counted as one. In one run all four were on one follower. |
+| The relays' own readers had fled to the nodes, and each got as much as a relay. | Relays had turns of their own only beside 16 times as many subscribers. |
+| A relay that woke blamed its source for its own pause. | Its trial of the source had begun before the freeze. Relays swapped followers at once, and lost their windows. |
+
+**The roofline of a thread.** With jumbo frames the cipher takes 36%, the kernel 34% and copies 16%, and a thread sends 1.5 to 2 GB/s on a loaded host. Every byte must pass the cipher and the kernel, so that is within 1.4 times of the limit.
+One of the three copies could go, for about 4%. So no single thread can send 3.5 GB/s, and the rest had to come from more threads.
+
+## What was changed
+
+| change | by itself |
+|---|---|
+| Feeds use [jumbo frames](jumbo-frames.md), by the same probing as replication. The handshake already agrees on a size, so the wire did not change. | About twice the bytes for a second on a core, from traces of single runs on a loaded host. |
+| A relay or peer counts as half a crowd, so a thread gets two. | In `FrozenRelaysTest`, where a thread sends seven times the stream, four relays that are 8 s late are level after 3.6 s. They took 8.0 s. That figure includes the last row. |
+| In each cycle the relays first have twice as many turns as there are other readers. | There, a relay beside twelve subscribers is level after 2.6 s. It was not after 16. |
+| A reader that has not looked at its source for half a second starts a new trial. | Not measured. |
+
+| not chosen | why |
+|---|---|
+| A thread for each relay | On a large host each feed that has a reader spins, so that would cost cores all day. |
+| Move a trailing relay to an idle thread | A node's feeds have ports of their own, and a firewall would drop answers from another. |
+| Read from the leader too | Publishers wait for its link and its disk. |
+| A relay jumps to the stream's end, and sweeps the gap | It moves the same bytes, and the live copy besides. |
+| Turns of 248 KB on a node whose feed is busy, as on a relay | Tried, and not committed. The simulated relays took 4.1 s instead of 3.6. |
+
+## Result
+
+RESULT
