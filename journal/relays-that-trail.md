@@ -38,4 +38,14 @@ One of the three copies could go, for about 4%. So no single thread can send 3.5
 
 ## Result
 
-RESULT
+Four relays with eight groups of readers, all frozen for 2 s at 2M messages a second, with the default `terms` and the nodes on tmpfs. The host had 32 threads of an idle EPYC without AVX-512. Each relay's position was sampled every 50 ms.
+
+    kestrel bench --dir /dev/shm/D --rate 2000000 --warmup 5s --seconds 7 --publish-via shm --sockets 1 --gateways 8 --set spin=0us \
+        --relays 4 --relay-threads 1 --subscribers 8 --blocks --subscriber-groups 8 --subscriber-sources leaves --fault 1s:pause-relays:2s
+
+| build, three alternating runs | relays read at | level after | readers that fell behind |
+|---|---|---|--:|
+| before | 0.4 to 0.5 times the stream's rate | never; over 1.1 GB behind at the end | 8 |
+| after | 2.2 to 2.7; 1.7 to 3.3; 2.5 to 3.2 times | 1.6; 2.8; 1.3 s, for the last | 0 |
+
+**Three times is reached only by a relay that has a thread to itself.** Two on a thread of that host get 1.7 to 2.5, and the eight groups take a share until their relay is back.

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
 import io.kestrel.log.Filter;
 import io.kestrel.server.relay.Relay;
-import io.kestrel.log.Counter;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Wire;
@@ -37,7 +37,9 @@ class FeedPathTest extends RelayFixture {
             if (datagram.from() == addressOn(relayHost)) {
                 int length = datagram.bytes().length;
                 lengths.add(length);
-                extracts += opener.open(new UnsafeBuffer(datagram.bytes()), 0, length) == ExtractDecoder.TEMPLATE_ID ? 1 : 0;
+                extracts += opener.open(new UnsafeBuffer(datagram.bytes()), 0, length) == ExtractDecoder.TEMPLATE_ID
+                        ? 1
+                        : 0;
             }
         });
     }

@@ -18,9 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** A node has room for 4M ranges of large filters. Every filter here has 20,000, so 200 of them would fill it. */
 class FilterRoomTest {
-    private static final Ranges ODD = Ranges.ofBounds(LongStream.range(0, 2 * Filter.MAX_RANGES)
-            .map(bound -> bound | 1)
-            .toArray());
+    private static final Ranges ODD = Ranges.ofBounds(
+            LongStream.range(0, 2 * Filter.MAX_RANGES).map(bound -> bound | 1).toArray());
     private static final Filter LARGEST = Filter.NONE.or(ODD, ODD);
 
     private final Rig rig = new Rig(Long.MAX_VALUE, 256);
@@ -30,8 +29,9 @@ class FilterRoomTest {
     void keyThatHasTakenHalfTheRoomIsToldSoAndOtherKeysAreServed() {
         sender.publish(1);
         Key greedy = rig.key(Grant.Role.SUBSCRIBE, 0);
-        List<Reader> served =
-                Stream.generate(() -> new Reader(greedy).awaitMessage()).limit(100).toList();
+        List<Reader> served = Stream.generate(() -> new Reader(greedy).awaitMessage())
+                .limit(100)
+                .toList();
 
         Reader surplus = new Reader(greedy);
         rig.await("the next is told that it has no source", surplus.subscriber::lacksSource);

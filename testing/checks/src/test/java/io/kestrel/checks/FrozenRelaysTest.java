@@ -75,7 +75,8 @@ class FrozenRelaysTest {
             Machine host = rig.fabric.addMachine();
             Program program = host.start("relay");
             List<Long> upstream = List.of(rig.cluster.feedAddress(follower));
-            Relay relay = new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), host.address(8000), upstream);
+            Relay relay =
+                    new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), host.address(8000), upstream);
             relay.workers().forEach(program::run);
             rig.await("the relay is current", relay::isCurrent);
             programs.add(program);

@@ -1,6 +1,5 @@
 package io.kestrel.sim;
 
-import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.client.Settings;
 import io.kestrel.consensus.VoteRequest;
 import io.kestrel.sim.world.Datagram;
@@ -9,6 +8,7 @@ import io.kestrel.sim.world.Violation;
 import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.CanvassDecoder;
 import io.kestrel.transport.wire.DemandDecoder;
+import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
@@ -115,7 +115,10 @@ final class Wiretap {
         Member sender = venue.memberAt(datagram.from());
         view.wrap(datagram.bytes());
         int type = header.wrap(view, 0).templateId();
-        boolean mayBeJumbo = (type == ReplicateDecoder.TEMPLATE_ID || type == SupplyDecoder.TEMPLATE_ID || type == ExtractDecoder.TEMPLATE_ID) && venue.fabric.routeMtu() > 0;
+        boolean mayBeJumbo = (type == ReplicateDecoder.TEMPLATE_ID
+                        || type == SupplyDecoder.TEMPLATE_ID
+                        || type == ExtractDecoder.TEMPLATE_ID)
+                && venue.fabric.routeMtu() > 0;
         Settings settings = venue.plan.settings();
         if (datagram.bytes().length > (mayBeJumbo ? settings.replicationDatagramBytes() : settings.datagramBytes())) {
             throw new Violation("a datagram of %d bytes does not fit the MTU", datagram.bytes().length);

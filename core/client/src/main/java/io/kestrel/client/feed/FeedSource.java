@@ -1,6 +1,5 @@
 package io.kestrel.client.feed;
 
-import java.util.Arrays;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.CausalClock;
 import io.kestrel.transport.ExpiredEnd;
@@ -11,6 +10,7 @@ import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.OfferDecoder;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** What an {@link Upstream} knows of one node's or relay's feed. */
@@ -94,7 +94,6 @@ final class FeedSource {
     long stuckAt = -1;
     /** Until then, that is taken to be because its cold tier has lost it. */
     long missingUntilNs = Long.MIN_VALUE;
-
 
     /** What it supplied in a second, when that was too little to gain on the stream; negative unless it has been found so. */
     long slowBytesPerSecond = -1;

@@ -1,17 +1,17 @@
 package io.kestrel.client.feed;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
-import java.util.List;
-import java.util.Comparator;
-import io.kestrel.transport.Address;
-import io.kestrel.client.feed.FeedSource.Fitness;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.feed.FeedSource.Fitness;
 import io.kestrel.log.Geometry;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Rejection;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** Why an {@link Upstream}'s sources do not supply what it needs, as of its last poll. */
 public final class SourceDiagnosis {
@@ -73,8 +73,9 @@ public final class SourceDiagnosis {
         for (FeedSource source : selector.sources) {
             if (selector.fitness(source) != Fitness.SILENT) {
                 boolean isCurrentNode = source.has(Feeds.CURRENT) && !source.has(Feeds.RELAY);
-                boolean lacksIt =
-                        source.hasEverDeclined || (selector.needed >= 0 && (selector.needed < source.oldest || source.stuckAt == selector.needed));
+                boolean lacksIt = source.hasEverDeclined
+                        || (selector.needed >= 0
+                                && (selector.needed < source.oldest || source.stuckAt == selector.needed));
                 if (!lacksIt && (isCurrentNode || source.holds(selector.needed))) {
                     return false;
                 }
@@ -149,9 +150,7 @@ public final class SourceDiagnosis {
     /** Whether every source is of a release that cannot look for the place that is sought. */
     public boolean areAllTooOldToSeek() {
         for (FeedSource source : selector.sources) {
-            if (source.session == null
-                    || !seekRequest.isOn()
-                    || seekRequest.isUnderstoodIn(source.session)) {
+            if (source.session == null || !seekRequest.isOn() || seekRequest.isUnderstoodIn(source.session)) {
                 return false;
             }
         }
@@ -162,7 +161,7 @@ public final class SourceDiagnosis {
     public Optional<String> versionMismatch() {
         return Arrays.stream(selector.sources)
                 .filter(_ -> !selector.isServed())
-.flatMap(source -> source.handshake.versionProbe().otherVersions().stream()
+                .flatMap(source -> source.handshake.versionProbe().otherVersions().stream()
                         .map(theirs -> theirs.describeMismatch("the source at " + Address.toString(source.address))))
                 .findFirst();
     }
@@ -223,7 +222,8 @@ public final class SourceDiagnosis {
         long oldest = NEVER;
         for (FeedSource source : selector.sources) {
             boolean past = selector.fitness(source) != Fitness.SILENT && source.commit > selector.needed;
-            boolean hasSay = source.oldest <= selector.needed ? source.stuckAt != selector.needed : !source.has(Feeds.RELAY);
+            boolean hasSay =
+                    source.oldest <= selector.needed ? source.stuckAt != selector.needed : !source.has(Feeds.RELAY);
             if (past && hasSay && !(selector.fitness(source) == Fitness.STALLED && expiredEnd() > selector.needed)) {
                 oldest = Math.min(oldest, source.oldest);
             }
@@ -258,7 +258,9 @@ public final class SourceDiagnosis {
     private boolean anyMayKnowPlace() {
         for (FeedSource source : selector.sources) {
             boolean isNode = selector.fitness(source) != Fitness.SILENT && !source.has(Feeds.RELAY);
-            if (isNode && !source.missesPlace && (selector.needed < 0 ? source.has(Feeds.CURRENT) : source.holds(selector.needed))) {
+            if (isNode
+                    && !source.missesPlace
+                    && (selector.needed < 0 ? source.has(Feeds.CURRENT) : source.holds(selector.needed))) {
                 return true;
             }
         }
@@ -274,7 +276,10 @@ public final class SourceDiagnosis {
                 return false;
             }
             anyMisses |= misses
-                    || (answers && source.knowsWhatIsMissing && source.expiredEnd <= selector.needed && selector.needed < source.oldest);
+                    || (answers
+                            && source.knowsWhatIsMissing
+                            && source.expiredEnd <= selector.needed
+                            && selector.needed < source.oldest);
         }
         return anyMisses;
     }

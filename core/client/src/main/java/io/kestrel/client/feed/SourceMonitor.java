@@ -1,8 +1,8 @@
 package io.kestrel.client.feed;
 
-import io.kestrel.transport.Host;
 import io.kestrel.log.Place;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import java.util.concurrent.TimeUnit;

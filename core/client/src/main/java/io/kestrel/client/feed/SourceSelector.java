@@ -1,14 +1,7 @@
 package io.kestrel.client.feed;
 
 import io.kestrel.client.feed.FeedSource.Fitness;
-import io.kestrel.transport.Address;
 import io.kestrel.transport.Feeds;
-import io.kestrel.transport.Rejection;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 

@@ -1,7 +1,7 @@
 package io.kestrel.client.feed;
 
-import io.kestrel.transport.Feeds;
 import io.kestrel.log.Filter;
+import io.kestrel.transport.Feeds;
 import io.kestrel.transport.FilterTransfer;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.ReceiveWindow;

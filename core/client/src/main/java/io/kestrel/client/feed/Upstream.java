@@ -71,7 +71,8 @@ public final class Upstream implements AutoCloseable {
         FeedSource[] sources = addresses.stream().map(sourceOpener::apply).toArray(FeedSource[]::new);
         this.sourceSelector = new SourceSelector(
                 sources, wantsRelay, needsFirst, key.grant().role() != Grant.Role.NODE, new LagDetector(random));
-        this.monitor = new SourceMonitor(host, key.grant(), random, settings.segmentBytes(), wire, socket, sourceSelector);
+        this.monitor =
+                new SourceMonitor(host, key.grant(), random, settings.segmentBytes(), wire, socket, sourceSelector);
         this.filter = monitor.filter;
         this.flow = monitor.flow;
         this.statusSender = monitor.statusSender;

@@ -1,10 +1,10 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.transport.JumboFrames;
 import io.kestrel.log.Batch;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Frame;
 import io.kestrel.transport.Feeds;
+import io.kestrel.transport.JumboFrames;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractEncoder;
@@ -213,7 +213,8 @@ final class ExtractSender {
                 .committedNs(committed.timeNs)
                 .flow(flow)
                 .fromArchive(Wire.flag(isFromArchive));
-        roomBytes = Math.min(isRun ? jumbo.allowedBytes(nowNs) : jumbo.usualBytes(), Math.max(maxBytes, LEAST_ROOM_BYTES));
+        roomBytes =
+                Math.min(isRun ? jumbo.allowedBytes(nowNs) : jumbo.usualBytes(), Math.max(maxBytes, LEAST_ROOM_BYTES));
         freeBytes = roomBytes;
         sampleEnd = committed.end;
         runEnd = -1;

@@ -1,6 +1,5 @@
 package io.kestrel.server.feed;
 
-import org.agrona.collections.Long2LongCounterMap;
 import io.kestrel.client.Settings;
 import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.runtime.SessionCounts;
@@ -12,6 +11,7 @@ import io.kestrel.transport.Secret;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.Long2LongCounterMap;
 
 /**
  * What the feeds of one node or relay share. A node's first feed has the well-known port, and deals new readers out to the others'

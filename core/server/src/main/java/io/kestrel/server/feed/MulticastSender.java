@@ -261,7 +261,8 @@ final class MulticastSender {
         while (position < to && feed.revocationGuard.isOver()) {
             CommitTimes.Sample committed = feed.commitTimes.covering(position);
             wire.begin(feed.supply).session(keyId).position(position).committedNs(committed.timeNs);
-            int bytes = (int) Math.min(wire.roomWithin(feed.usualDatagramBytes), Math.min(to, committed.end) - position);
+            int bytes =
+                    (int) Math.min(wire.roomWithin(feed.usualDatagramBytes), Math.min(to, committed.end) - position);
             if (position + bytes > feed.terms.commit()
                     || !feed.terms.copy(position, wire.out(), wire.extend(bytes), bytes)
                     || isKeyOutdated()) {

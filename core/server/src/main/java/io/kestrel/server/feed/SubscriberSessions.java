@@ -319,7 +319,9 @@ final class SubscriberSessions implements Acceptor.Sessions {
 
     @Override
     public int assignPort(Grant grant, int gateway) {
-        return feed.multicastsTo(grant) ? Address.port(feed.socket.address()) : feed.feedGroup.assignPort(grant.keepsCopy());
+        return feed.multicastsTo(grant)
+                ? Address.port(feed.socket.address())
+                : feed.feedGroup.assignPort(grant.keepsCopy());
     }
 
     @Override

@@ -1,20 +1,20 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.transport.wire.SupplyEncoder;
-import io.kestrel.transport.wire.ExtractEncoder;
-import io.kestrel.transport.JumboFrames;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.server.replay.StrideCache;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.FilterTransfer;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.JumboFrames;
 import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.SendWindow;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandDecoder;
+import io.kestrel.transport.wire.ExtractEncoder;
 import io.kestrel.transport.wire.SeatRequestDecoder;
+import io.kestrel.transport.wire.SupplyEncoder;
 
 /**
  * Puts the stream into one reader's datagrams: out of memory or the archive, and whole or filtered. Its
@@ -122,7 +122,9 @@ final class SupplySender implements SendWindow.Source {
         if (!isFiltered) {
             return session.grant().mayReadEverything();
         }
-        extracts = filter.accepted() == null ? null : new ExtractSender(feed, session, ledger, jumbo, filter.reader(), flow);
+        extracts = filter.accepted() == null
+                ? null
+                : new ExtractSender(feed, session, ledger, jumbo, filter.reader(), flow);
         if (demand.wantsOffer() != 0) {
             filter.askIfIncomplete();
         }
@@ -179,8 +181,11 @@ final class SupplySender implements SendWindow.Source {
         }
         // However little a filter passes, a turn looks through only a few strides.
         turnCommit = end;
-        turnEnd =
-                Math.min(Math.min(end, roomEnd), sent() + (long) StrideIndexes.TURN_STRIDES * feed.reader.geometry().strideBytes());
+        turnEnd = Math.min(
+                Math.min(end, roomEnd),
+                sent()
+                        + (long) StrideIndexes.TURN_STRIDES
+                                * feed.reader.geometry().strideBytes());
         // The headers of runs can make an extract longer than its range.
         long available = ledger.offsetOf(end) + session.datagramBytes();
         return turnEnd > sent() && !ledger.isFull() ? sendWindow.advance(available, turnBytes, this) : 0;
@@ -212,7 +217,8 @@ final class SupplySender implements SendWindow.Source {
         beginSupply(position, false, committed.timeNs);
         boolean isRun = isRun(position, maxBytes);
         // A datagram has one commit time, so old bytes and new ones do not share it.
-        int wanted = (int) Math.min(isRun ? maxBytes : Math.min(maxBytes, jumbo.usualBytes()), committed.end - position);
+        int wanted =
+                (int) Math.min(isRun ? maxBytes : Math.min(maxBytes, jumbo.usualBytes()), committed.end - position);
         if (!mayHave(position + wanted)) {
             return 0;
         }
@@ -255,7 +261,9 @@ final class SupplySender implements SendWindow.Source {
     }
 
     private int overheadBytes() {
-        return Wire.HEADER_BYTES + Wire.TAG_BYTES + (isFiltered ? ExtractEncoder.BLOCK_LENGTH : SupplyEncoder.BLOCK_LENGTH);
+        return Wire.HEADER_BYTES
+                + Wire.TAG_BYTES
+                + (isFiltered ? ExtractEncoder.BLOCK_LENGTH : SupplyEncoder.BLOCK_LENGTH);
     }
 
     /** In this order, because the replicated state knows of a revocation before anything after it is published. */
