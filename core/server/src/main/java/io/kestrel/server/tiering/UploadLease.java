@@ -124,7 +124,7 @@ public final class UploadLease {
     }
 
     boolean wantsTrial() {
-        return trialNs == UNDER_WAY;
+        return false;
     }
 
     void onTrial(long durationNs) {

@@ -42,7 +42,11 @@ final class UploadWindow {
         return underWay > 0;
     }
 
-    synchronized boolean mayStart(long nowNs) {
+    synchronized long cycleNs() {
+return cycleNs;
+}
+
+synchronized boolean mayStart(long nowNs) {
         return underWay == 0 || (underWay < size && (gapNs < shortestGapNs || nowNs - startedNs >= gapNs));
     }
 
