@@ -39,7 +39,7 @@ final class Deal {
         long nowNs = parts.node.nowNs();
         long windowEnd = parts.tier.storedEnd() + parts.node.geometry().bytesOf(ColdTier.WINDOW_SEGMENTS);
         openEndsByTime.put(nowNs, Math.min(parts.agreedEnd(), windowEnd));
-        long patienceNs = Math.max(LEAST_PATIENCE_NS, 2 * parts.window.cycleNs());
+        long patienceNs = Math.max(15 * LEAST_PATIENCE_NS, 6 * parts.window.cycleNs());
         patienceNs = own < 0 && followers > 0 ? 30 * LEAST_PATIENCE_NS : patienceNs;
         Map.Entry<Long, Long> then = openEndsByTime.floorEntry(nowNs - patienceNs);
         overdueEnd = then == null ? 0 : then.getValue();
