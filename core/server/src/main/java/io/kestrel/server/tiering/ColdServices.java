@@ -52,7 +52,6 @@ public final class ColdServices implements Retention.Custody {
     final TailSchedule tail;
     final UploadWindow window;
     final UploadLease lease;
-final Deal deal = new Deal(this);
     /** True once this node is stopping and follows nobody. It then cannot wait for a holder of the lease that may have gone. */
     volatile boolean stopsAlone;
     /** As {@link #agreedEnd}, it is set before any thread starts. */
@@ -180,8 +179,7 @@ final Deal deal = new Deal(this);
     public void review(boolean leads) {
         if (tier != null) {
             lease.review(leads, agreedEnd(), storage.guard.mayExpire() ? tier.storedEnd() : -1, scrub.objectReadNs());
-            deal.review(leads);
-tail.review(storage.terms.commit(), tier.storedEnd());
+            tail.review(storage.terms.commit(), tier.storedEnd());
         }
     }
 

@@ -55,12 +55,12 @@ final class RecyclingCheck extends ColdJob {
     private boolean findStoredByPeers() {
         long next = tier.storedEnd();
         boolean isNeeded = tier.checkedEnd(segments.resets()) >= next
-                ;
+                && parts.scrub.timer().hasUnderWay(node.settings().cold().streams(), node.nowNs() - HELD_UP_NS);
         if (!isNeeded) {
             return false;
         }
-        long storedByPeers = parts.digester.sealedEnd();
-        if (tier.take(0, storedByPeers, segment -> segment == next && !parts.deal.isOwn(next)) < 0) {
+        long storedByPeers = Math.min(parts.digester.sealedEnd(), peers.storedEnd());
+        if (tier.take(0, storedByPeers, segment -> segment == next) < 0) {
             return false;
         }
         boolean isStored = false;
@@ -69,7 +69,9 @@ final class RecyclingCheck extends ColdJob {
         } finally {
             tier.giveBack(next, isStored);
         }
-        
+        if (!isStored) {
+            backOff();
+        }
         return isStored;
     }
 

@@ -124,7 +124,7 @@ public final class UploadLease {
     }
 
     boolean wantsTrial() {
-        return false;
+        return trialNs == UNDER_WAY;
     }
 
     void onTrial(long durationNs) {

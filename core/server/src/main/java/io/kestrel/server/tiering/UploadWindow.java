@@ -42,11 +42,7 @@ final class UploadWindow {
         return underWay > 0;
     }
 
-    synchronized long cycleNs() {
-return cycleNs;
-}
-
-synchronized boolean mayStart(long nowNs) {
+    synchronized boolean mayStart(long nowNs) {
         return underWay == 0 || (underWay < size && (gapNs < shortestGapNs || nowNs - startedNs >= gapNs));
     }
 

@@ -32,7 +32,7 @@ final class Uploader extends ColdJob {
         super(parts, network);
         this.copier = new SegmentCopier(this, this::onStored);
         this.isWanted =
-                segment -> segment < overdueEnd || (guard.mayWrite() && parts.deal.isOwn(segment) && parts.window.mayStart(node.nowNs()));
+                segment -> segment < overdueEnd || (parts.lease.mayUpload() && parts.window.mayStart(node.nowNs()));
     }
 
     /** Reading and uploading take turns, as room waits for both. */
@@ -72,12 +72,9 @@ final class Uploader extends ColdJob {
         overdueEnd = Math.min(parts.digester.sealedEnd(), parts.stopsAlone ? Long.MAX_VALUE : peers.storedEnd());
         long limit = Math.max(parts.agreedEnd(), overdueEnd);
         long segment = node.nowNs() < uploadDueNs ? -1 : tier.take(preferredFrom(), limit, isWanted);
-        if (segment < 0 && node.nowNs() >= uploadDueNs && guard.mayWrite()) {
-segment = tier.take(0, limit, at -> parts.deal.isOverdue(at) && parts.window.mayStart(node.nowNs()));
-}
-if (segment < 0) {
-return false;
-}
+        if (segment < 0) {
+            return false;
+        }
         startedNs = node.nowNs();
         isWriting = segment >= overdueEnd;
         isAlone = isWriting && parts.window.onStarted(startedNs);
