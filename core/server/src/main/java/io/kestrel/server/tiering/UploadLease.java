@@ -127,7 +127,16 @@ public final class UploadLease {
         return trialNs == UNDER_WAY;
     }
 
-    void onTrial(long durationNs) {
+    private boolean isTrialTaken;
+
+synchronized boolean takeTrial() {
+boolean takes = wantsTrial() && !isTrialTaken;
+isTrialTaken |= takes;
+return takes;
+}
+
+synchronized void onTrial(long durationNs) {
+isTrialTaken = false;
         trialNs = Math.max(1, durationNs);
     }
 
