@@ -136,7 +136,7 @@ public final class ColdServices implements Retention.Custody {
         for (int i = 0; i < Math.ceilDiv(streams, 2); i++) {
             threads.accept("disk-cold-scrub-" + i, network -> new StoreScrubber(this, network)::advance);
         }
-        
+        threads.accept("disk-cold-trial", network -> new UploadSpeedProbe(this, network)::advance);
         threads.accept(
                 "disk-janitor", network -> both(new RecyclingCheck(this, network), new RepairFromCold(this, network)));
         threads.accept("disk-cold-expiry", network -> new ColdExpiry(this, network)::advance);

@@ -127,16 +127,7 @@ public final class UploadLease {
         return trialNs == UNDER_WAY;
     }
 
-    private boolean isTrialTaken;
-
-synchronized boolean takeTrial() {
-boolean takes = wantsTrial() && !isTrialTaken;
-isTrialTaken |= takes;
-return takes;
-}
-
-synchronized void onTrial(long durationNs) {
-isTrialTaken = false;
+    void onTrial(long durationNs) {
         trialNs = Math.max(1, durationNs);
     }
 

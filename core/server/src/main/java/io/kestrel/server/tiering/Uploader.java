@@ -1,6 +1,5 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
@@ -20,9 +19,7 @@ final class Uploader extends ColdJob {
     /** What is missing before this needs no lease. */
     private long overdueEnd;
 
-    private boolean isInTrial;
-private boolean wasTrialStored;
-private boolean hasJustRead;
+    private boolean hasJustRead;
     private boolean isTimingRead;
     private boolean wasReadSound;
     private boolean isWriting;
@@ -46,15 +43,8 @@ private boolean hasJustRead;
             parts.scrub.timer().onEnded(startedNs, node.nowNs(), wasReadSound);
             isTimingRead = false;
         }
-        if (isInTrial) {
-isInTrial = false;
-parts.lease.onTrial(wasTrialStored ? node.nowNs() - startedNs : UploadLease.FAILED);
-}
-if (parts.lease.takeTrial()) {
-return runTrial();
-}
-seekAnchor();
-if (hasJustRead && storeNext()) {
+        seekAnchor();
+        if (hasJustRead && storeNext()) {
             hasJustRead = false;
             return true;
         }
@@ -62,19 +52,7 @@ if (hasJustRead && storeNext()) {
         return hasJustRead || storeNext();
     }
 
-    /** Uploads a segment that the holder will not reach for a while, so the trial's work is not lost. */
-private boolean runTrial() {
-long far = Math.min(parts.agreedEnd(), tier.storedEnd() + node.geometry().bytesOf(ColdTier.WINDOW_SEGMENTS)) - segmentBytes;
-long segment = far - (long) node.members().rankOf(node.slot()) * segmentBytes;
-isInTrial = true;
-wasTrialStored = false;
-startedNs = node.nowNs();
-boolean[] wrote = {false};
-wasTrialStored = copier.upload(segment, false, () -> wrote[0] = true) && wrote[0];
-return true;
-}
-
-private boolean readNext() {
+    private boolean readNext() {
         int resets = segments.resets();
         long from = Math.max(segments.oldest(), tier.heldEnd(resets));
         long end = Math.min(parts.retention.dueEnd(), tier.checkedEnd(resets));
