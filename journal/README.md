@@ -113,6 +113,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Real object stores: stalls, credentials, latency and size](real-stores.md)
 - [Margins on a slow store](slow-store-margins.md)
 - [The upload lease went to nodes that read the store slowly](upload-lease-and-slow-readers.md)
+- [Simplifying the cold tier: what could go, and why the lease stayed](simplifying-the-cold-tier.md)
 - [Who may change the cold store](store-ownership.md)
 - [Signed indexes in the cold tier](signed-cold-indexes.md)
 - [Backups, restores, and the unfinished segment](backup-and-restore.md)

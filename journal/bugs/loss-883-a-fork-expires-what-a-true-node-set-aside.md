@@ -21,9 +21,16 @@ In 7100233 it has room, and the order is a committed record of the log that it h
 | Only an order that the operator also said to this process | Built, and it held the seeds. But `ManualExpiryTest` then failed: a full node that was merely down during the order no longer freed itself. We had not run that class. |
 | **Only if the last whole segment that was set aside has the present log's seal** | A node that was merely down has a prefix of the stream, and one beside a fork has not. Each file's own hash had been checked, but that passes all that the streams share. |
 
-For the second cause, a node takes nothing back until it has caught up, and so knows every order. That mended its seed, but has no lasting test: later changes moved the seed, and an independent check found no other in 603 forks.
+For the second cause, a node takes nothing back until it has caught up, and so knows every order. That mended its seed, but later changes moved the seed, and an independent check found no other in 603 forks.
 A fork that parts within the node's last, unfinished segment still looks like a mere absence. A full node then deletes ordered segments that both streams share, as it would from its log. It keeps the unfinished one.
 
 **Result.** The four seeds hold. Of 4,200 forks played alone under the third rule, five still failed, all with a cold tier, and the old build had failed the three of them that it ran.
 In each the node had let a file go because it had just read the segment in the store, and the fork's order then deleted the object. We considered distrusting the store until the node has caught up, but one of the five was full, and could not catch up without letting go.
 Nor would it save much: the same order deletes the 30 days before that segment, which no node has. So that check asked for what no node can give. It now forgets a batch once the node has let it go *while the store held it*, and only before the order's end. The manual states the limit.
+
+**Tests.** In `ExpiryBesideForkTest`, `forksOrderDeletesNoFileThatWasSetAsideThoughTheyLeaveNoRoom` fails without `AsideAges.endsInThisLog`, and `nodeThatCopiesAForkTakesNoFileBackBeforeItKnowsTheForksOrder` fails if `Backfill` does not wait.
+The second's first form passed without its guard. It looked for the messages' text in the folder, and found it though four files had gone. It now asks for the files.
+
+**No rule ends the deletion from the cold tier.** We weighed one more, without building it: a node deletes by an order only once it has found the store's last segments to be its own.
+But a fork beside a store that is ahead of it takes no requests already. So a fork that has been given an order has a store with only the shared part and its own, unless the store was swapped afterwards.
+There the order has an admin's key, a majority's commit and matching seals, just as a true one has. Only the true node could object, and it may be down.

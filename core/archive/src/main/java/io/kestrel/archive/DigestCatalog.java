@@ -64,7 +64,7 @@ public final class DigestCatalog {
     public OptionalLong firstDamaged() {
         List<Long> damaged = new ArrayList<>();
         for (String name : disk.list()) {
-            long first = firstSegmentOf(name);
+            long first = Segments.positionOf(name, SUFFIX);
             if (first >= 0) {
                 for (long segment = first; segment < first + span() && damaged.isEmpty(); ) {
                     segment = review(segment, damaged::add);
@@ -198,7 +198,7 @@ public final class DigestCatalog {
     public void eraseFrom(long segment) {
         disk.delete(COPY);
         for (String name : disk.list()) {
-            long first = firstSegmentOf(name);
+            long first = Segments.positionOf(name, SUFFIX);
             if (first >= segment) {
                 disk.delete(name);
             } else if (first >= 0 && segment < first + span()) {
@@ -217,11 +217,6 @@ public final class DigestCatalog {
             }
             file.sync();
         }
-    }
-
-    /** Negative if that is not the name of a file of imprints. */
-    private static long firstSegmentOf(String name) {
-        return name.matches("[0-7]\\p{XDigit}{15}\\" + SUFFIX) ? HexFormat.fromHexDigitsToLong(name, 0, 16) : -1;
     }
 
     /** Reads the block that holds the segment's record, and returns its place there. */

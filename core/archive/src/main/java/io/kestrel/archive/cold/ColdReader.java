@@ -186,11 +186,6 @@ public final class ColdReader implements ColdSource {
         return failover.first(copy -> copy.stored(segment));
     }
 
-    /** Whether some store has an object of that index's segment, at its full length. */
-    public boolean hasObject(Index index) {
-        return stored(index.imprint().segment()) != null;
-    }
-
     /** Whether a node with the present key wrote that index. Not for a reader that goes by checksums. */
     public boolean isSigned(Index index) {
         return seals.signer.isNamedBy(index);

@@ -1,9 +1,11 @@
 package io.kestrel.archive.cold;
 
 import io.kestrel.archive.Checksum;
+import io.kestrel.archive.Fields;
 import io.kestrel.log.Memory;
 import io.kestrel.log.StreamId;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -81,12 +83,9 @@ public record StoreIdentity(
 
     /** Replaces whatever identity the store has. */
     public void writeTo(Store store, Memory memory) {
-        long[] words = {MAGIC, clusterId, members, streamId, owner, settledThrough, generation, claim, isPending ? 1 : 0
-        };
         UnsafeBuffer buffer = memory.allocate(BYTES);
-        for (int i = 0; i < WORDS; i++) {
-            buffer.putLong(i * Long.BYTES, words[i]);
-        }
+        LongStream.of(MAGIC, clusterId, members, streamId, owner, settledThrough, generation, claim, isPending ? 1 : 0)
+                .forEachOrdered(new Fields(buffer)::putLong);
         store.put(NAME, buffer, new Checksum().append(buffer, 0, WORDS * Long.BYTES));
     }
 

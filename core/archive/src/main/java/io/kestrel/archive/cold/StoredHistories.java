@@ -144,7 +144,7 @@ public final class StoredHistories {
         ColdReader cold = HistoryStore.reader(store, geometry, memory, earlier);
         long keptEnd = parting < later.start() ? parting : later.end();
         Index beyond = cold.nextFrom(geometry.segmentStart(keptEnd));
-        while (beyond != null && (!cold.hasObject(beyond) || isOfInterruptedBackup(beyond))) {
+        while (beyond != null && (cold.stored(beyond.imprint().segment()) == null || isOfInterruptedBackup(beyond))) {
             beyond = cold.nextFrom(beyond.imprint().end());
         }
         if (beyond != null) {

@@ -145,7 +145,7 @@ final class FounderChoice {
     }
 
     private boolean hasWaited(Survivors survivors, long nowNs) {
-        long waitNs = mode.imports()
+        long waitNs = mode.has(StartMode.Flag.IMPORTS)
                 ? waitAfterImportNs
                 : WAIT_FOR_ABSENT_NS - (survivors.areBehindTheStore() ? waitAfterImportNs : 0);
         return stuckSinceNs != NOT_YET && nowNs - stuckSinceNs >= waitNs;

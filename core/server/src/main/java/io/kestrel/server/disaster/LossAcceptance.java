@@ -106,7 +106,7 @@ public final class LossAcceptance {
         this.members = storage.members;
         this.forkCheck = forkCheck;
         this.highestHistory =
-                Math.max(storage.highestStoredHistory(), mode.lastLoss().id());
+                Math.max(storage.cold.highestHistory(), mode.lastLoss().id());
         this.refusals = new LossRefusals(node, storage, replica, mode);
         this.otherHistories = new OtherHistories(node, replica, election, announcer);
         this.survey = new MemberSurvey(node, peers.network, replica, members, announcer.absentAfterNs());
@@ -116,7 +116,7 @@ public final class LossAcceptance {
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
         this.knownEnd = storage.knownEnd();
-        this.stored = storage.stored();
+        this.stored = storage.cold.ahead();
         this.founding = Founding.of(storage.founders.read(), storage.history());
         storage.expiryOrders.onFounding(storage.history().id(), founding.expiry(), founding.absent());
         if (mode.acceptsLoss()) {

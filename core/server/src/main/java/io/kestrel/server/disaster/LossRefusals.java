@@ -37,10 +37,11 @@ final class LossRefusals {
         this.replica = replica;
         // A store that knows of that history has settled whether it was real or a drill, and the start has acted on
         // that.
-        this.lastLoss = storage.storeKnowsOf(mode.lastLoss()) ? History.ORIGINAL : mode.lastLoss();
+        this.lastLoss =
+                storage.cold.recordedHistories().contains(mode.lastLoss().id()) ? History.ORIGINAL : mode.lastLoss();
         this.lastLossIsPending = mode.lastLossIsPending();
         this.segments = storage.segments;
-        this.holes = storage.holes();
+        this.holes = storage.cold.holes();
     }
 
     boolean holdsWhatWasGivenUp(Announcement one) {

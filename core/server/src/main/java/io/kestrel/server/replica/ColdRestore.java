@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a start with {@code --accept-loss} does with the cold tier: compares the log with it, and copies what only the store has. */
-final class ColdRestore {
+public final class ColdRestore {
     private static final Logger LOG = LoggerFactory.getLogger(ColdRestore.class);
     /** Listing a whole store could take half an hour. */
     private static final int SEGMENTS_SEARCHED_FOR_HISTORIES = 16_384;
@@ -37,7 +37,8 @@ final class ColdRestore {
      * @param ahead where the cold tier ends, if the log lacks some of that; otherwise empty
      * @param holes of a log that was taken from the cold tier: recent segments that neither it nor the store has
      */
-    record Findings(long highestHistory, Set<Long> recordedHistories, long furthestEnd, LogEnd ahead, Set<Long> holes) {
+    public record Findings(
+            long highestHistory, Set<Long> recordedHistories, long furthestEnd, LogEnd ahead, Set<Long> holes) {
         static final Findings NONE = new Findings(0, Set.of(), 0, LogEnd.EMPTY, Set.of());
     }
 
@@ -63,14 +64,14 @@ final class ColdRestore {
     Findings run() {
         LOG.info("Looking in the cold tier for more of the stream than this disk has");
         HistoryToRestore toRestore = HistoryToRestore.of(node, storage.guard);
-        History latest = toRestore.choose(storage.history(), storage.mode.trustsHistory());
+        History latest = toRestore.choose(storage.history(), storage.mode.has(StartMode.Flag.TRUSTS_HISTORY));
         long highestHistory = toRestore.highestId();
         Set<Long> recorded = toRestore.recordedIds();
         if (latest.id() > storage.history().id()) {
             enter(latest);
         }
         ColdImport cold = compare(toRestore);
-        if (cold.end() > replicatedState.commit() && !storage.mode.trustsUnsigned()) {
+        if (cold.end() > replicatedState.commit() && !storage.mode.has(StartMode.Flag.TRUSTS_UNSIGNED)) {
             long backupEnd = cold.goesOnOnlyAsABackup()
                     ? ManifestHeader.backupEnd(store, node.host().memory())
                     : 0;
@@ -94,7 +95,7 @@ final class ColdRestore {
                         && replicatedState.epochs().before(cold.end()) == cold.epochBefore(cold.end()));
         if (!hasIt) {
             requireNothingOnlyOnDisk(cold);
-            if (!storage.mode.imports()) {
+            if (!storage.mode.has(StartMode.Flag.IMPORTS)) {
                 return new Findings(
                         highestHistory,
                         recorded,
@@ -183,7 +184,7 @@ final class ColdRestore {
         if (end <= replicatedState.commit()) {
             return LogEnd.EMPTY;
         }
-        if (storage.mode.imports()) {
+        if (storage.mode.has(StartMode.Flag.IMPORTS)) {
             throw new KestrelException(
                     "The cold tier is a copy of a backup that reaches further than any folder, and only `kestrel restore` can prove a backup;"
                             + " restore this node from that backup first, into an empty folder.");

@@ -70,7 +70,7 @@ public final class ColdTierCheck {
     private boolean isWaived;
 
     public ColdTierCheck(NodeContext node, NodeStorage storage) {
-        this.isWaived = storage.mode.skipsColdCheck();
+        this.isWaived = storage.mode.has(StartMode.Flag.SKIPS_COLD_CHECK);
         this.forkCheck = new ForkCheck(node, storage);
         this.handOver = storage.store == null ? null : new HandOverWatch(node, storage.guard);
         this.node = node;

@@ -33,7 +33,6 @@ import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,13 +62,14 @@ public final class NodeStorage implements AutoCloseable {
     public final MemberTracker members;
     public final ExpiryOrders expiryOrders;
     public final TailClearance clearance;
+    /** What the start found in the cold tier, which it looks at only if a loss may be accepted. */
+    public final ColdRestore.Findings cold;
 
     private final NodeContext node;
     private final SmallFiles files;
     public final SharedStream stream;
     private final AtomicLong knownCommit = new AtomicLong();
     private final Startup startup;
-    private final ColdRestore.Findings cold;
 
     private long firstStored = Long.MAX_VALUE;
     private long storedOrderEnd;
@@ -93,7 +93,7 @@ public final class NodeStorage implements AutoCloseable {
         this.replicatedState = new ReplicatedState(node.cluster().id(), node.geometry());
         replicatedState.revokedKeys().followRenewals(Key::serialOf, new RenewalCache(node.key())::renewalOf);
         replicatedState.version().tellOfEach(node.host().encryption()::onClusterVersion);
-        if (mode.allowsUnencrypted()) {
+        if (mode.has(StartMode.Flag.ALLOWS_UNENCRYPTED)) {
             EncryptionMark.set(files, false);
         }
         EncryptionMark.apply(files, node.host().encryption());
@@ -149,16 +149,6 @@ public final class NodeStorage implements AutoCloseable {
         return startup.standing().vouching();
     }
 
-    /** Of a log that was taken from the cold tier: recent segments that neither it nor the store has. */
-    public Set<Long> holes() {
-        return cold.holes();
-    }
-
-    /** Where the cold tier ends, if a loss may be accepted and the log lacks some of that; otherwise empty. */
-    public LogEnd stored() {
-        return cold.ahead();
-    }
-
     /** As of the start. */
     LogBreak logBreak() {
         return startup.standing().logBreak();
@@ -167,16 +157,6 @@ public final class NodeStorage implements AutoCloseable {
     /** How far a witness, the disk or the cold tier showed the stream to have reached, whatever is left of it. */
     public long knownEnd() {
         return Math.max(startup.standing().knownEnd(), cold.furthestEnd());
-    }
-
-    /** If a loss may be accepted: the highest ID of any history that has used the cold tier. Otherwise 0. */
-    public long highestStoredHistory() {
-        return cold.highestHistory();
-    }
-
-    /** If a loss may be accepted: whether the cold tier has a record of that history. */
-    public boolean storeKnowsOf(History history) {
-        return cold.recordedHistories().contains(history.id());
     }
 
     /** For the consensus thread: the furthest order to expire that this node knows of, in force or not. */

@@ -212,7 +212,7 @@ public final class Replica {
             storage.guard.onFounded(history);
         }
         writer.order(() -> storage.founders.writeIfRoom(new Founding.Saved(history.id(), founding)));
-        if (storage.isBackupFromBeforeEncryption() && !storage.mode.allowsUnencrypted()) {
+        if (storage.isBackupFromBeforeEncryption() && !storage.mode.has(StartMode.Flag.ALLOWS_UNENCRYPTED)) {
             writer.order(storage::requireEncryption);
         }
         unsettle();

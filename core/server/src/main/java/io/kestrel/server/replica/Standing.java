@@ -124,7 +124,7 @@ record Standing(
         }
 
         Vouching vouching = isWitnessed ? testimony.vouching() : Vouching.NONE;
-        if (mode.trustsDisk() && !isWitnessed) {
+        if (mode.has(StartMode.Flag.TRUSTS_DISK) && !isWitnessed) {
             remarks.add(answerToTrust(disk, evidence.log()));
             vouching = remarks.contains(Remark.TRUSTED) ? Vouching.UNNUMBERED : vouching;
         }

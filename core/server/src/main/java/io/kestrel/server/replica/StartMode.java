@@ -15,17 +15,23 @@ import java.util.Set;
  * @param namedVoters with a loss, the IDs of the new history's voters; empty if they stay as they are
  */
 public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, History lastLoss, List<Integer> namedVoters) {
-    /** Each is explained at the method that reads it. */
+    /** Those without a comment are explained at the method that reads them. */
     public enum Flag {
+        /** The disk is as the node last wrote it. */
         TRUSTS_DISK,
         ACCEPTS_LOSS,
+        /** The cluster may take messages although it cannot compare its log with the cold tier. */
         SKIPS_COLD_CHECK,
+        /** This is not the operator's word, but that of the node's last start: see {@link io.kestrel.server.disaster.ImportNeededException}. */
         IMPORTS,
+        /** The cold tier's record of an earlier loss is sound, though it has no checksum and cannot be checked. */
         TRUSTS_HISTORY,
+        /** The end of the cold tier is no forgery, though the nodes' key has not signed it. */
         TRUSTS_UNSIGNED,
         LAST_LOSS_IS_PENDING,
         KEEPS_EXPIRED,
         DROPS_EXPIRED,
+        /** Programs that do not encrypt may come back with a backup from before the raise. */
         ALLOWS_UNENCRYPTED
     }
 
@@ -68,44 +74,18 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         return Math.max(ofFolders, lastLoss.id());
     }
 
-    /** The disk is as the node last wrote it. */
-    public boolean trustsDisk() {
-        return flags.contains(Flag.TRUSTS_DISK);
+    public boolean has(Flag flag) {
+        return flags.contains(flag);
     }
 
     /** If the cluster cannot go on otherwise, it is to start a new history from the longest copy within reach. */
     public boolean acceptsLoss() {
-        return flags.contains(Flag.ACCEPTS_LOSS);
-    }
-
-    /** The cluster may take messages although it cannot compare its log with the cold tier. */
-    public boolean skipsColdCheck() {
-        return flags.contains(Flag.SKIPS_COLD_CHECK);
-    }
-
-    /** This is not the operator's word, but that of the node's last start: see {@link io.kestrel.server.disaster.ImportNeededException}. */
-    public boolean imports() {
-        return flags.contains(Flag.IMPORTS);
-    }
-
-    /** The cold tier's record of an earlier loss is sound, though it has no checksum and cannot be checked. */
-    public boolean trustsHistory() {
-        return flags.contains(Flag.TRUSTS_HISTORY);
-    }
-
-    /** The end of the cold tier is no forgery, though the nodes' key has not signed it. */
-    public boolean trustsUnsigned() {
-        return flags.contains(Flag.TRUSTS_UNSIGNED);
+        return has(Flag.ACCEPTS_LOSS);
     }
 
     /** No record says whether the history of {@link #lastLoss} began, or came to nothing. */
     public boolean lastLossIsPending() {
-        return flags.contains(Flag.LAST_LOSS_IS_PENDING);
-    }
-
-    /** Programs that do not encrypt may come back with a backup from before the raise. */
-    boolean allowsUnencrypted() {
-        return flags.contains(Flag.ALLOWS_UNENCRYPTED);
+        return has(Flag.LAST_LOSS_IS_PENDING);
     }
 
     public StartMode allowingUnencrypted() {
@@ -113,9 +93,7 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
     }
 
     public Expired expired() {
-        return flags.contains(Flag.KEEPS_EXPIRED)
-                ? Expired.KEEP
-                : flags.contains(Flag.DROPS_EXPIRED) ? Expired.DROP : Expired.UNSTATED;
+        return has(Flag.KEEPS_EXPIRED) ? Expired.KEEP : has(Flag.DROPS_EXPIRED) ? Expired.DROP : Expired.UNSTATED;
     }
 
     public StartMode withExpired(Expired answer) {
@@ -159,8 +137,8 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
 
     /** A flag that has served at an earlier start is no decision about the next loss, so this is a start without it. */
     public StartMode withFlagLeftOver() {
-        StartMode plain = (skipsColdCheck() ? NORMAL.skippingColdCheck() : NORMAL).from(origin);
-        return allowsUnencrypted() ? plain.allowingUnencrypted() : plain;
+        StartMode plain = (has(Flag.SKIPS_COLD_CHECK) ? NORMAL.skippingColdCheck() : NORMAL).from(origin);
+        return has(Flag.ALLOWS_UNENCRYPTED) ? plain.allowingUnencrypted() : plain;
     }
 
     /** With a loss that was accepted, and whose history may or may not have begun. */
