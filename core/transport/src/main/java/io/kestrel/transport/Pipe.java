@@ -47,13 +47,13 @@ public abstract sealed class Pipe permits MemoryPipe, TunnelPipe, UdpPipe {
         consumed += bytes;
     }
 
-    /** Moves to larger rings, which then hold the same bytes at the same positions. */
+    /** Moves to other rings, which then hold the same bytes at the same positions, as far as those fit. */
     final void replaceRings(Ring newOut, Ring newIn) {
         if (newOut != out) {
             newOut.put(written - out.capacity(), out, written - out.capacity(), out.capacity());
         }
         if (newIn != in) {
-            newIn.put(consumed, in, consumed, in.capacity());
+            newIn.put(consumed, in, consumed, Math.min(in.capacity(), newIn.capacity()));
         }
         out = newOut;
         in = newIn;

@@ -18,14 +18,6 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     /** The sender has heard nothing since its last probe. */
     private static final int UNANSWERED = 4;
 
-    /** The sender has over half of its ring in flight on a long path, so the window may soon hold it back. */
-    private static final int WINDOW_IN_USE = 64;
-    /** A single burst may fill the window on any path, so this many windows of such datagrams must come close together. */
-    private static final int WINDOWS_UNTIL_WIDE = 8;
-
-    /** On a shorter round trip a wide window gains nothing, and its bursts could overflow the receiver's socket. */
-    private static final long LONG_PATH_NS = TimeUnit.MICROSECONDS.toNanos(750);
-
     private static final int BURST_BYTES = 64 << 10;
     /** A run of datagrams crosses the kernel as one. So the longer the pace, the longer the run that need not wait for it: by a datagram for each of these. */
     private static final long PACE_NS_PER_DATAGRAM = TimeUnit.MICROSECONDS.toNanos(500);
@@ -47,10 +39,6 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     private boolean isUnanswered;
     private long inTouchNs = Long.MIN_VALUE;
     private long toldConsumed;
-    /** Rises with bytes that come while the window is in use and yet little is waiting here, and falls with any others. */
-    private long crampedBytes;
-
-    private boolean isInWidened;
     private int offeredBytes;
     /** The position whose round trip is being timed, or a negative. */
     private long timedPosition = -1;
@@ -107,8 +95,6 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         long before = receiveWindow.received();
         offeredBytes = decoder.window();
         if (wire.restBytes() > 0) {
-            boolean isCramped = (decoder.flags() & WINDOW_IN_USE) != 0 && readable() < in().capacity() / 4;
-            crampedBytes = Math.max(0, crampedBytes + (isCramped ? wire.restBytes() : -wire.restBytes() / 4));
             receiveWindow.accept(decoder.position(), wire.in(), wire.restOffset(), wire.restBytes(), in(), limit, atNs);
         } else {
             receiveWindow.onSent(Math.min(decoder.position(), limit), atNs);
@@ -127,19 +113,21 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         return inTouchNs;
     }
 
-    /** Whether the other end's bytes fill the window on their way here, rather than by waiting here. */
-    public boolean isWindowTooNarrow() {
-        return crampedBytes > (long) WINDOWS_UNTIL_WIDE * in().capacity() && in().capacity() < WIDE_WINDOW_BYTES;
-    }
-
     /** From now on it receives into that ring, and offers the other end a window to match. */
     public void widenIn(Ring wide) {
         replaceRings(out(), wide);
-        isInWidened = true;
     }
 
-    public boolean isInWidened() {
-        return isInWidened;
+    /**
+     * Goes back to a smaller ring, unless bytes are waiting in the present one. That takes back room which was offered, so for one
+     * wide window the other end may send too far ahead, and must then repair that like a loss.
+     */
+    public boolean tryNarrowIn(Ring narrow) {
+        if (readable() > 0 || receiveWindow.hasGaps()) {
+            return false;
+        }
+        replaceRings(out(), narrow);
+        return true;
     }
 
     /** Whether the other end offers a wider window than this end's ring could fill. */
@@ -232,14 +220,12 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
 
     private PieceEncoder begin(long position, int flags) {
         toldConsumed = consumed();
-        boolean isHalfInFlight = position - sendWindow.acknowledged() > out().capacity() / 2;
-        int usage = isHalfInFlight && leastRoundTripNs >= LONG_PATH_NS ? WINDOW_IN_USE : 0;
         return wire.begin(encoder)
                 .session(session.id())
                 .position(position)
                 .received(receiveWindow.received())
                 .window(in().capacity() - readable())
                 .paceUs((short) paceToAskUs)
-                .flags((byte) (flags | usage | (isUnanswered ? UNANSWERED : 0)));
+                .flags((byte) (flags | (isUnanswered ? UNANSWERED : 0)));
     }
 }

@@ -54,12 +54,8 @@ class UdpPipeTest {
         Pair pair = new Pair(seed, ringBytes);
         pair.there.delayNs = 2_000_000;
         pair.there.loss = isLossy ? 0.002 : 0;
-        while (!pair.answerer.isWindowTooNarrow()) {
-            assertThat(pair.answerer.consumed()).isLessThan(100L * ringBytes);
-            Pair.use(pair.asker, Long.MAX_VALUE);
-            pair.isAnswererPrompt = true;
-            pair.step();
-        }
+        pair.isAnswererPrompt = true;
+        pair.transfer(8L * ringBytes, 0);
 
         pair.answerer.widenIn(Pair.ring(UdpPipe.WIDE_WINDOW_BYTES));
         while (!pair.asker.isOutTooNarrow()) {

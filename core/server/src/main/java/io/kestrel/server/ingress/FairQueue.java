@@ -245,7 +245,7 @@ final class FairQueue implements EnvelopeQueue {
         for (SessionQueue session : measured) {
             session.dropAll();
             session.key = null;
-            session.account.resetCredit();
+            session.account.setCredit(SessionAccount.UNLIMITED);
             session.isMeasured = false;
         }
     }
@@ -293,8 +293,7 @@ final class FairQueue implements EnvelopeQueue {
             boolean isInFirstBurst =
                     !mayCut && session.key.cap == null && session.account.creditBytes() == SessionAccount.UNLIMITED;
             boolean isSpared = isInFirstBurst || lagBytes > burstBytes / 2;
-            boolean isBacklogged = session.adjustCredit(
-                    targetNs, horizonNs, floorBytes, ceilingBytes, isSpared, isOverloaded(nowNs), nowNs);
+            boolean isBacklogged = session.adjustCredit(targetNs, horizonNs, floorBytes, isSpared, isOverloaded(nowNs), nowNs);
             if (isBacklogged && session.key.cap == null) {
                 overloadedUntilNs = nowNs + Math.max(2 * BURST_NS, 8 * horizonNs);
             }

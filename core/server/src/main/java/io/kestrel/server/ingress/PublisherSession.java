@@ -48,6 +48,12 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
     private static final int TURNS_PER_BACKLOG = 8;
     private static final int MIN_TURN_BYTES = 4 << 10;
 
+    /** On a busy host each thread on a session's way waits milliseconds for a core, and a backlog must drain all the same. */
+    private static final long MIN_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A session may always have its own rate unanswered for this long beyond a round trip, unless its queue stands. */
+    private static final long EARNED_NS = TimeUnit.MILLISECONDS.toNanos(80);
+
     final Session session;
     final int slot;
     final UdpPipe udp;
@@ -76,6 +82,12 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
 
     private final int maxPayloadBytes;
     private final SessionAccount account;
+
+    /** Null unless the session has a wide window in its place. */
+    private Ring usualIn;
+
+    private long measuredBytes;
+    private double bytesPerNs;
 
     /** Names the present attempt. It is unique within the lane, so that a slot's next tenant gets no old replies. */
     private int ticket;
@@ -127,6 +139,47 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
 
     long keyId() {
         return session.grant().keyId();
+    }
+
+    /** Ends a period that has lasted so long. */
+    final void measureRate(long periodNs) {
+        bytesPerNs = (bytesPerNs + (double) (pipe.consumed() - measuredBytes) / Math.max(1, periodNs)) / 2;
+        measuredBytes = pipe.consumed();
+    }
+
+    /** Its bandwidth-delay product, by which {@link WideWindows} are lent. */
+    final long needBytes() {
+        return isClosed ? 0 : (long) (bytesPerNs * roundTripNs());
+    }
+
+    private long roundTripNs() {
+        boolean isTimed = pipe == udp && udp.leastRoundTripNs() < Long.MAX_VALUE;
+        return Math.max(MIN_ROUND_TRIP_NS, isTimed ? udp.leastRoundTripNs() : 0);
+    }
+
+    final boolean isWide() {
+        return usualIn != null;
+    }
+
+    /** A pipe through memory keeps its size, which both ends have mapped. */
+    final void widen(Ring window, Ring queue) {
+        usualIn = pipe.in();
+        if (pipe == udp) {
+            udp.widenIn(window);
+        }
+        account.widen(queue);
+    }
+
+    /** Gives both rings back, unless one may hold bytes. */
+    final boolean tryNarrow() {
+        if (account.hasWaiting() || (!isClosed && pipe == udp && !udp.tryNarrowIn(usualIn))) {
+            return false;
+        }
+        if (!isClosed) {
+            account.narrow();
+        }
+        usualIn = null;
+        return true;
     }
 
     /** Takes the open datagram, whose tag has been checked. Returns false if it is malformed. */
@@ -212,7 +265,8 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         if (leadership == null || leadership.epoch != announcedEpoch) {
             return false;
         }
-        int bytes = Math.min(account.grantBytes(leadership.creditCeilingBytes), capShare.creditBytes());
+        long wantedBytes = Math.max(leadership.creditCeilingBytes, (long) (bytesPerNs * (roundTripNs() + EARNED_NS)));
+        int bytes = (int) Math.min(wantedBytes, Math.min(account.creditBytes(), capShare.creditBytes()));
         boolean isTentative = nowNs < creditDueNs && bytes >= Request.FIRST_CREDIT_BYTES;
         if (isTentative
                 || Math.abs(bytes - toldCreditBytes) <= toldCreditBytes / CREDIT_PRECISION
@@ -229,9 +283,6 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
      * each session's backlog. Backlogs that span the same time are thus served nearly oldest first, however unequal their sizes.
      */
     Progress forward(SequencerPipe sequencerPipe, Leadership leadership, Lane lane, long nowNs) {
-        if (pipe == udp) {
-            sequencerPipe.wideWindows.offerTo(udp);
-        }
         long end = pipe.consumed() + pipe.readable();
         turnEnd = isTurnInterrupted ? turnEnd : pipe.consumed() + turnBytes((int) (end - pipe.consumed()), leadership);
         Progress progress;

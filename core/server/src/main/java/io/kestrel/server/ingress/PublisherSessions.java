@@ -59,6 +59,7 @@ final class PublisherSessions implements Acceptor.Sessions {
     private final DepartedSessions departed;
     final SessionCounts counts = new SessionCounts();
     private final Queue<UnsafeBuffer> spareRings = new ArrayDeque<>();
+    private final WideWindows wideWindows;
 
     /** Closed sessions whose requests the sequencer has yet to take or drop. */
     private final List<PublisherSession> draining = new ArrayList<>();
@@ -77,6 +78,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         this.replicatedState = replicatedState;
         this.inbox = openInbox(node.host().memory(), address, node.settings().sessionWindowBytes());
         this.windowBytes = node.settings().sessionWindowBytes();
+        this.wideWindows = new WideWindows(node.host().memory(), windowBytes);
         this.laneIndex = laneIndex;
         this.directory = directory;
         this.departed =
@@ -261,6 +263,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         for (int slot = 0; slot < slots.size(); slot++) {
             PublisherSession session = slots.get(slot);
             if (session != null) {
+                session.measureRate(nowNs - sweptNs);
                 session.silenceNs =
                         Math.min(nowNs - session.heardNs, session.silenceNs + (isInTouch ? nowNs - sweptNs : 0));
             }
@@ -272,6 +275,7 @@ final class PublisherSessions implements Acceptor.Sessions {
                         || session.session.version() < lane.wire.oldestVersion(),
                 nowNs);
         forgetDrained();
+        wideWindows.sweep(slots);
         departed.sweep(nowNs);
         String trouble = inbox == null ? null : inbox.trouble();
         if (trouble != null && !trouble.equals(loggedTrouble)) {
@@ -335,7 +339,6 @@ final class PublisherSessions implements Acceptor.Sessions {
         }
         if (publisherSession.region == null) {
             spareRings.add(publisherSession.rings);
-            lane.sequencerPipe.wideWindows.reclaimFrom(publisherSession.udp);
         } else {
             inMemory.remove(publisherSession);
             publisherSession.region.close();

@@ -71,7 +71,6 @@ final class RelaySession extends PublisherSession {
 
     @Override
     Progress forward(SequencerPipe sequencerPipe, Leadership leadership, Lane caller, long nowNs) {
-        sequencerPipe.wideWindows.offerTo(udp);
         return isBroken ? Progress.MISBEHAVED : Progress.DRAINED;
     }
 

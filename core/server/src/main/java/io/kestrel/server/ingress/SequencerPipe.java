@@ -41,9 +41,6 @@ public final class SequencerPipe {
 
     final ConnectedKeys keys = new ConnectedKeys();
 
-    /** For the lane. */
-    final WideWindows wideWindows;
-
     private final int index;
     private final Memory memory;
     private final int queueBytes;
@@ -52,8 +49,8 @@ public final class SequencerPipe {
 
     public SequencerPipe(int index, Memory memory, Settings settings, Network laneNetwork, LaneDirectory directory) {
         int windowBytes = settings.sessionWindowBytes();
-        int ringBytes = 2 * windowBytes;
-        UnsafeBuffer region = memory.allocate(MemoryPipe.regionBytes(ringBytes, ringBytes));
+        int ringBytes = Math.max(2 * windowBytes, WideWindows.wideBytes(windowBytes));
+        UnsafeBuffer region = memory.allocate(MemoryPipe.regionBytes(ringBytes, 2 * windowBytes));
         int largestBytes =
                 Math.min(windowBytes, Request.bytes(settings.geometry().maxPayloadBytes()));
         this.lane = MemoryPipe.asking(region, ringBytes);
@@ -61,7 +58,6 @@ public final class SequencerPipe {
         this.quantumBytes = Math.min(windowBytes / 16, settings.geometry().strideBytes() / 4);
         this.laneNetwork = laneNetwork;
         this.directory = directory;
-        this.wideWindows = new WideWindows(memory);
         this.index = index;
         this.memory = memory;
         this.queueBytes =
@@ -74,7 +70,7 @@ public final class SequencerPipe {
         if (queues[slot] == null) {
             queues[slot] = new SessionQueue(index, memory, queueBytes);
         }
-        queues[slot].account.resetCredit();
+        queues[slot].account.setCredit(SessionAccount.UNLIMITED);
         return queues[slot].account;
     }
 

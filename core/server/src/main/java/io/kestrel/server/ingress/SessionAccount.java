@@ -1,5 +1,6 @@
 package io.kestrel.server.ingress;
 
+import io.kestrel.log.Ring;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,22 +14,33 @@ final class SessionAccount {
     final ClientTags clientTags;
 
     private final SessionQueue queue;
-    private final int capacityBytes;
+    private final int usualBytes;
 
-    // Only the lane uses these two.
+    // Only the lane uses these three.
+    private int capacityBytes;
     private long forwardedBytes;
     private long knownTakenBytes;
 
     private volatile int creditBytes = UNLIMITED;
-    /** What the session's own rate needs. It may have that much, although others get less. */
-    private volatile int earnedBytes;
     /** How much had been forwarded when the last session ended. */
     private volatile long abandonedBytes;
 
     SessionAccount(SessionQueue queue, int capacityBytes, ClientTags clientTags) {
         this.queue = queue;
         this.clientTags = clientTags;
+        this.usualBytes = capacityBytes;
         this.capacityBytes = capacityBytes;
+    }
+
+    /** For the lane, which may then forward as much as that ring holds. Nobody else may use it while anything {@link #hasWaiting waits}. */
+    void widen(Ring wide) {
+        queue.overflow = wide;
+        capacityBytes = wide.capacity();
+    }
+
+    /** For the lane. */
+    void narrow() {
+        capacityBytes = usualBytes;
     }
 
     /** For the lane: how many of those bytes it may forward. */
@@ -59,6 +71,7 @@ final class SessionAccount {
     /** For the lane. Nobody waits for what is left, and the slot's next session would wait behind it. */
     void onSessionEnded() {
         abandonedBytes = forwardedBytes;
+        narrow();
     }
 
     /** For the sequencer: whether the oldest envelope that it has yet to take is of a session that has ended. */
@@ -69,20 +82,6 @@ final class SessionAccount {
     /** How much the session should have unanswered, as {@link io.kestrel.transport.Request#costBytes} counts. */
     int creditBytes() {
         return creditBytes;
-    }
-
-    /** For the lane: the credit to grant, if a session that has earned no more gets {@code usualBytes}. */
-    int grantBytes(int usualBytes) {
-        return Math.min(creditBytes, Math.max(usualBytes, earnedBytes));
-    }
-
-    void setEarned(int bytes) {
-        earnedBytes = bytes;
-    }
-
-    void resetCredit() {
-        creditBytes = UNLIMITED;
-        earnedBytes = 0;
     }
 
     void setCredit(int bytes) {

@@ -1,5 +1,6 @@
 package io.kestrel.server.ingress;
 
+import io.kestrel.log.Invariant;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,9 @@ final class SessionQueue {
 
     final SessionAccount account;
 
+    /** Set by the lane before it forwards more than the usual ring holds. */
+    volatile Ring overflow;
+
     /** The key whose session's envelopes it holds or last held. */
     FairQueue.KeyQueue key;
     /** The virtual time, within its key, at which its next envelope starts. */
@@ -39,8 +43,9 @@ final class SessionQueue {
     long burstRank;
 
     private final int lane;
-    private final Ring ring;
+    private final Ring usualRing;
 
+    private Ring ring;
     private long head;
     private long tail;
     private volatile long takenBytes;
@@ -56,7 +61,8 @@ final class SessionQueue {
 
     SessionQueue(int lane, Memory memory, int queueBytes) {
         this.lane = lane;
-        this.ring = new Ring(memory.allocateForSession(queueBytes));
+        this.usualRing = new Ring(memory.allocateForSession(queueBytes));
+        this.ring = usualRing;
         // Made last, so that the ring's objects keep what the lane writes off this object's cache lines.
         this.account = new SessionAccount(this, queueBytes, new ClientTags(memory));
     }
@@ -126,10 +132,16 @@ final class SessionQueue {
     }
 
     void add(Ring from, long envelope) {
-        if (isEmpty()) {
-            ring.rewindTo(tail);
-        }
         int bytes = Envelope.bytes(from, envelope);
+        if (isEmpty()) {
+            ring = usualRing;
+            ring.rewindTo(tail);
+        } else if (ring == usualRing && tail + bytes - head > ring.capacity()) {
+            ring = overflow;
+            ring.rewindTo(head);
+            ring.put(head, usualRing, head, (int) (tail - head));
+        }
+        Invariant.requireAtMost(tail + bytes - head, ring.capacity(), "a session's queue holds all that was forwarded");
         ring.put(tail, from, envelope, bytes);
         tail += bytes;
     }
@@ -169,20 +181,18 @@ final class SessionQueue {
      * Ends an interval, and returns whether the session's queue is a standing one, as CoDel defines it: even the quickest
      * envelope waited longer than the target. After two such intervals the credit becomes what the session was served in
      * {@code horizonNs}. Two, because a stall of the cluster makes one, and says nothing of the rate that will follow.
-     * A session may have more than {@code usualBytes} only as far as its own rate needs that, and by doubling, as in slow start.
      */
     boolean adjustCredit(
             long targetNs,
             long horizonNs,
             long floorBytes,
-            int usualBytes,
             boolean isBelowShare,
             boolean isOverloaded,
             long nowNs) {
         int maxBytes = key.maxCreditBytes();
         int creditBytes = account.creditBytes();
         if (servedBytes == 0 && !isEmpty() && !isInBurst) {
-            bytesPerNs = Math.min(bytesPerNs, (double) ring.capacity() / (nowNs - servedSinceNs + 1));
+            bytesPerNs = Math.min(bytesPerNs, (double) usualRing.capacity() / (nowNs - servedSinceNs + 1));
             return false;
         }
         double sample = (double) servedBytes / Math.max(1, nowNs - servedSinceNs);
@@ -191,17 +201,15 @@ final class SessionQueue {
         boolean isBacklogged = hasStandingQueue && hadStandingQueue;
         if (isBacklogged) {
             // One interval's rate may be a stall's, and credit grows back slowly, so each cut is by half at most.
-            long bytes = Math.max((long) (bytesPerNs * horizonNs), Math.min(creditBytes / 2, ring.capacity()));
+            long bytes = Math.max((long) (bytesPerNs * horizonNs), Math.min(creditBytes / 2, usualRing.capacity()));
             creditBytes = Math.clamp(Math.max(bytes, floorBytes), Math.min(MIN_CREDIT_BYTES, maxBytes), maxBytes);
         } else if (!hasStandingQueue) {
             creditBytes = Math.min(maxBytes, creditBytes + creditBytes / (isBelowShare || !isOverloaded ? 4 : 16));
         }
         account.setCredit(creditBytes);
-        int earnedBytes = (int) Math.min(bytesPerNs * 2 * horizonNs, 2.0 * account.grantBytes(usualBytes));
-        account.setEarned(earnedBytes > usualBytes ? earnedBytes : 0);
         startMeasuring(nowNs);
         hadStandingQueue = hasStandingQueue;
-        isMeasured = !isEmpty() || hasStandingQueue || creditBytes < maxBytes || earnedBytes > usualBytes;
+        isMeasured = !isEmpty() || hasStandingQueue || creditBytes < maxBytes;
         return isBacklogged;
     }
 }

@@ -3,37 +3,74 @@ package io.kestrel.server.ingress;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.UdpPipe;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.List;
 
 /**
- * A lane's few large receive rings, for sessions whose rate times their round trip exceeds the usual window. This is TCP's
- * receive window auto-tuning, with a bound on the memory that all sessions together can cause.
+ * Lends a lane's few large rings to the sessions that need them most. This is TCP's receive window auto-tuning, with a bound on
+ * the memory that all sessions together can cause.
+ *
+ * <p>A session's bytes pass two buffers: its window, and its allowance at the sequencer. Each carries one filling in a round trip,
+ * which lasts as long as the path, or as any thread on it waits for a core. So both are widened together: see
+ * journal/a-backlog-on-a-busy-host.md.
  */
 final class WideWindows {
-    private static final int RINGS_PER_LANE = 4;
+    private static final int LOANS_PER_LANE = 4;
+    private static final int WINDOWS_PER_LOAN = 8;
+
+    /** A loan changes hands only for this many times the holder's need, so that two like sessions do not take turns. */
+    private static final int NEED_TO_DISPLACE = 2;
+
+    private static final class Loan {
+        /** Null until the first holder. */
+        PublisherSession holder;
+
+        Ring window;
+        Ring queue;
+
+        long needBytes() {
+            return holder == null ? 0 : holder.needBytes();
+        }
+    }
 
     private final Memory memory;
-    private final Queue<Ring> spare = new ArrayDeque<>();
-    private int lent;
+    private final int windowBytes;
+    private final Loan[] loans = new Loan[LOANS_PER_LANE];
 
-    WideWindows(Memory memory) {
+    WideWindows(Memory memory, int windowBytes) {
         this.memory = memory;
-    }
-
-    /** Widens the pipe's window if that holds its sender back, and a ring is left. */
-    void offerTo(UdpPipe pipe) {
-        if (pipe.isWindowTooNarrow() && lent < RINGS_PER_LANE) {
-            lent++;
-            pipe.widenIn(spare.isEmpty() ? new Ring(memory.allocate(UdpPipe.WIDE_WINDOW_BYTES)) : spare.remove());
+        this.windowBytes = windowBytes;
+        for (int i = 0; i < loans.length; i++) {
+            loans[i] = new Loan();
         }
     }
 
-    /** The pipe's session has ended. */
-    void reclaimFrom(UdpPipe pipe) {
-        if (pipe.isInWidened()) {
-            lent--;
-            spare.add(pipe.in());
+    /** The size of a wide ring where the usual window is as given. It is no larger if that is wide already. */
+    static int wideBytes(int windowBytes) {
+        return Math.max(windowBytes, (int) Math.min((long) WINDOWS_PER_LOAN * windowBytes, UdpPipe.WIDE_WINDOW_BYTES));
+    }
+
+    /** Moves the loans to match the sessions' needs. A slot may be null. */
+    void sweep(List<PublisherSession> slots) {
+        for (int slot = 0; slot < slots.size() && wideBytes(windowBytes) > windowBytes; slot++) {
+            PublisherSession session = slots.get(slot);
+            if (session != null && !session.isWide() && session.needBytes() >= windowBytes / 2) {
+                lendTo(session);
+            }
         }
+    }
+
+    private void lendTo(PublisherSession session) {
+        Loan least = loans[0];
+        for (Loan loan : loans) {
+            least = loan.needBytes() < least.needBytes() ? loan : least;
+        }
+        if (least.holder == null) {
+            least.window = new Ring(memory.allocateForSession(wideBytes(windowBytes)));
+            least.queue = new Ring(memory.allocateForSession(wideBytes(windowBytes)));
+        } else if (session.needBytes() < NEED_TO_DISPLACE * least.needBytes() || !least.holder.tryNarrow()) {
+            return;
+        }
+        least.holder = session;
+        session.widen(least.window, least.queue);
     }
 }
