@@ -202,8 +202,6 @@ final class SessionQueue {
         if (isBacklogged) {
             // One interval's rate may be a stall's, and credit grows back slowly, so each cut is by half at most.
             long bytes = Math.max((long) (bytesPerNs * horizonNs), Math.min(creditBytes / 2, usualRing.capacity()));
-            // What is not in the queue is on a path that the leader cannot see, and is needed there.
-            bytes = Math.max(bytes, (long) (Math.min(creditBytes, bytesPerNs * 100_000_000) - 2 * bytesPerNs * leastWaitNs));
             creditBytes = Math.clamp(Math.max(bytes, floorBytes), Math.min(MIN_CREDIT_BYTES, maxBytes), maxBytes);
         } else if (!hasStandingQueue) {
             creditBytes = Math.min(maxBytes, creditBytes + creditBytes / (isBelowShare || !isOverloaded ? 4 : 16));
