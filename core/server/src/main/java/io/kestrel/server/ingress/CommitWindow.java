@@ -32,7 +32,13 @@ public final class CommitWindow {
     /** A leader's first commit is no probe, and may wait behind all that gateways resend. If the pipeline is longer, a probe finds that. */
     private static final long MAX_FIRST_BASE_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    private static final long TARGET_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long LINK_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(4);
+    /**
+     * A commit passes half a dozen threads, and on a busy host each may wait for a time slice. That delay does not shrink with the
+     * window, which would then only hold the rate down: see journal/a-backlog-on-a-busy-host.md.
+     */
+    private static final long MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(24);
+
     /** Commits must be slow for this long and {@link #PERSISTENT_COMMITS} times. A stall is neither. */
     private static final long PERSISTENT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -188,8 +194,9 @@ public final class CommitWindow {
     }
 
     private long targetNs() {
-        long ofDiskNs = BASE_TIMES_PER_TARGET * baseNs + STALLS_PER_TARGET * stallNs;
-        return (isLinkFull ? BASE_TIMES_PER_LINK_TARGET * baseNs : ofDiskNs) + TARGET_MARGIN_NS;
+        return isLinkFull
+                ? BASE_TIMES_PER_LINK_TARGET * baseNs + LINK_MARGIN_NS
+                : BASE_TIMES_PER_TARGET * baseNs + STALLS_PER_TARGET * stallNs + MARGIN_NS;
     }
 
     private void measureRate(long commit, long nowNs) {

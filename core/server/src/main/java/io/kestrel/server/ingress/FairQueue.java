@@ -32,6 +32,12 @@ final class FairQueue implements EnvelopeQueue {
      */
     private static final long MIN_CREDIT_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
+    /**
+     * A session's round trip also has waits at its lane and its client, which the leader does not see. On a busy host they are
+     * longer than the commit. Credit for less than the round trip would lower the rate, and the rate the credit again.
+     */
+    private static final int HORIZONS_EARNED = 4;
+
     private static final int MIN_BURST_BYTES = 16 << 10;
     /** Keys are remembered for their tags, which matter only while they are busy. */
     private static final int MAX_IDLE_KEYS = 8192;
@@ -99,6 +105,7 @@ final class FairQueue implements EnvelopeQueue {
     private long intervalEndNs = Long.MIN_VALUE;
 
     private long overloadedUntilNs = Long.MIN_VALUE;
+    private long horizonNs;
     private long floorBytes;
     private int burstBytes = MIN_BURST_BYTES;
     private int ceilingBytes = Request.FIRST_CREDIT_BYTES;
@@ -166,6 +173,11 @@ final class FairQueue implements EnvelopeQueue {
     /** The most credit for a session whose own rate has not earned it more. */
     int ceilingBytes() {
         return ceilingBytes;
+    }
+
+    /** For how long of its own rate a session has earned credit. */
+    long earnedNs() {
+        return HORIZONS_EARNED * horizonNs;
     }
 
     @Override
@@ -277,7 +289,7 @@ final class FairQueue implements EnvelopeQueue {
     /** A busy session should have enough unanswered for one commit, and for a short wait in front of it. */
     private void adjustCredit(CommitWindow window, boolean mayCut, long nowNs) {
         long targetNs = Math.max(MIN_TARGET_WAIT_NS, window.commitNs() / 4);
-        long horizonNs = window.commitNs() + 3 * targetNs;
+        horizonNs = window.commitNs() + 3 * targetNs;
         floorBytes = (long) (window.bytesPerNs() * MIN_CREDIT_NS);
         double topBytesPerNs = 0;
         int waiting = 0;

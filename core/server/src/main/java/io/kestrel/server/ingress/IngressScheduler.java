@@ -159,6 +159,9 @@ public final class IngressScheduler {
         if (leadership.creditCeilingBytes != fairQueue.ceilingBytes()) {
             leadership.creditCeilingBytes = fairQueue.ceilingBytes();
         }
+        if (leadership.earnedNs != fairQueue.earnedNs()) {
+            leadership.earnedNs = fairQueue.earnedNs();
+        }
         if (leadership.shareLagBytes != fairQueue.lagBytes()) {
             leadership.shareLagBytes = fairQueue.lagBytes();
         }

@@ -51,9 +51,6 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
     /** On a busy host each thread on a session's way waits milliseconds for a core, and a backlog must drain all the same. */
     private static final long MIN_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** A session may always have its own rate unanswered for this long beyond a round trip, unless its queue stands. */
-    private static final long EARNED_NS = TimeUnit.MILLISECONDS.toNanos(80);
-
     final Session session;
     final int slot;
     final UdpPipe udp;
@@ -149,12 +146,12 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
 
     /** Its bandwidth-delay product, by which {@link WideWindows} are lent. */
     final long needBytes() {
-        return isClosed ? 0 : (long) (bytesPerNs * roundTripNs());
+        return isClosed ? 0 : (long) (bytesPerNs * Math.max(MIN_ROUND_TRIP_NS, pathNs()));
     }
 
-    private long roundTripNs() {
-        boolean isTimed = pipe == udp && udp.leastRoundTripNs() < Long.MAX_VALUE;
-        return Math.max(MIN_ROUND_TRIP_NS, isTimed ? udp.leastRoundTripNs() : 0);
+    /** The least round trip, or 0 if there is none. */
+    private long pathNs() {
+        return pipe == udp && udp.leastRoundTripNs() < Long.MAX_VALUE ? udp.leastRoundTripNs() : 0;
     }
 
     final boolean isWide() {
@@ -265,7 +262,8 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         if (leadership == null || leadership.epoch != announcedEpoch) {
             return false;
         }
-        long wantedBytes = Math.max(leadership.creditCeilingBytes, (long) (bytesPerNs * (roundTripNs() + EARNED_NS)));
+        long earnedBytes = (long) (bytesPerNs * (leadership.earnedNs + 2 * pathNs()));
+        long wantedBytes = Math.max(leadership.creditCeilingBytes, earnedBytes);
         int bytes = (int) Math.min(wantedBytes, Math.min(account.creditBytes(), capShare.creditBytes()));
         boolean isTentative = nowNs < creditDueNs && bytes >= Request.FIRST_CREDIT_BYTES;
         if (isTentative

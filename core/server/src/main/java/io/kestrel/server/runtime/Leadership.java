@@ -24,6 +24,9 @@ public final class Leadership {
     private final AtomicLongArray positions = new AtomicLongArray(48);
     /** The most credit for a session whose own rate has not earned it more. */
     public volatile int creditCeilingBytes = Request.FIRST_CREDIT_BYTES;
+
+    /** A session may have more than that, if it sends so much in this time and two round trips. */
+    public volatile long earnedNs;
     /** The keys' caps in bytes a second, by newest ID. The map is replaced, and never changed. */
     public volatile Map<Long, Long> caps = Map.of();
     /** How far a client ID may trail the busiest of its session and still make up for it. */
