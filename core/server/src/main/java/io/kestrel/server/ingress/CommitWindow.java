@@ -32,13 +32,7 @@ public final class CommitWindow {
     /** A leader's first commit is no probe, and may wait behind all that gateways resend. If the pipeline is longer, a probe finds that. */
     private static final long MAX_FIRST_BASE_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    private static final long LINK_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(4);
-    /**
-     * A commit passes half a dozen threads, and on a busy host each may wait for a time slice. That delay does not shrink with the
-     * window, which would then only hold the rate down: see journal/a-backlog-on-a-busy-host.md.
-     */
-    private static final long MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(24);
-
+    private static final long TARGET_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(4);
     /** Commits must be slow for this long and {@link #PERSISTENT_COMMITS} times. A stall is neither. */
     private static final long PERSISTENT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -58,6 +52,8 @@ public final class CommitWindow {
 
     /** During a probe, gateways below their share may still have this much uncommitted. */
     private static final int PROBE_BYTES = 4 << 10;
+
+    private static final long NO_QUEUE_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final double RATE_DECAY_PER_ROUND = 15.0 / 16;
 
@@ -194,9 +190,8 @@ public final class CommitWindow {
     }
 
     private long targetNs() {
-        return isLinkFull
-                ? BASE_TIMES_PER_LINK_TARGET * baseNs + LINK_MARGIN_NS
-                : BASE_TIMES_PER_TARGET * baseNs + STALLS_PER_TARGET * stallNs + MARGIN_NS;
+        long ofDiskNs = BASE_TIMES_PER_TARGET * baseNs + STALLS_PER_TARGET * stallNs;
+        return (isLinkFull ? BASE_TIMES_PER_LINK_TARGET * baseNs : ofDiskNs) + TARGET_MARGIN_NS;
     }
 
     private void measureRate(long commit, long nowNs) {
@@ -213,6 +208,14 @@ public final class CommitWindow {
         roundStartNs = nowNs;
     }
 
+    /**
+     * Whether too little was ahead of the timed batch to delay it much. Such samples keep the base time at their mean. On a busy host
+     * that is far above their least, and a window sized by the least would hold the rate down without shortening any queue.
+     */
+    private boolean hadNoQueue() {
+        return (!isNarrow && timedBytes <= PROBE_BYTES) || (!isLinkFull && timedBytes <= bytesPerNs * NO_QUEUE_NS);
+    }
+
     private void measureBase(long sampleNs, long nowNs) {
         if (baseNs == 0 || isTimingProbe) {
             // On a slow link, most of even one batch's time is its own bytes'. That part is no reason for a wider
@@ -226,7 +229,7 @@ public final class CommitWindow {
             isProbing = false;
             slowCommits = 0;
             probeDueNs = nowNs + Math.max(PROBE_GAP_NS, BASE_TIMES_PER_PROBE * baseNs);
-        } else if (sampleNs < baseNs || (!isNarrow && timedBytes <= PROBE_BYTES)) {
+        } else if (sampleNs < baseNs || hadNoQueue()) {
             baseNs += (sampleNs - baseNs) / 8;
         }
     }
