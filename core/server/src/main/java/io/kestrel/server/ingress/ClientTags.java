@@ -24,8 +24,21 @@ final class ClientTags {
 
     private long lastTag;
 
+    /** How many client IDs the present session has named, counted up to two. */
+    private volatile int clients;
+
     ClientTags(Memory memory) {
         this.tags = memory.allocate(TAGS * Long.BYTES);
+    }
+
+    /** A new session has the slot. */
+    void onSessionOpened() {
+        clients = 0;
+    }
+
+    /** For any thread: whether several gateways have used the session, so that one may wait behind another. */
+    boolean isShared() {
+        return clients > 1;
     }
 
     /** The tag of the busiest client ID. */
@@ -35,6 +48,9 @@ final class ClientTags {
 
     /** @param lagBytes how far a client ID may trail the busiest and still make up for it */
     void charge(int client, int costBytes, long lagBytes) {
+        if (clients == 0 || (client != lastClient && clients == 1)) {
+            clients = clients == 0 ? 1 : 2;
+        }
         if (client != lastClient) {
             tags.putLong(offset(lastClient), lastTag);
             lastClient = client;

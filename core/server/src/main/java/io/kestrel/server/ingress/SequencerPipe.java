@@ -71,6 +71,7 @@ public final class SequencerPipe {
             queues[slot] = new SessionQueue(index, memory, queueBytes);
         }
         queues[slot].account.setCredit(SessionAccount.UNLIMITED);
+        queues[slot].account.clientTags.onSessionOpened();
         return queues[slot].account;
     }
 

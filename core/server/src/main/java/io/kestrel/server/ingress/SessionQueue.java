@@ -14,6 +14,12 @@ import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 final class SessionQueue {
     static final int MIN_CREDIT_BYTES = 2 << 10;
 
+    /**
+     * A session's own queue delays nobody else unless gateways share it. So a lone gateway keeps credit for this long at its rate,
+     * which covers a round trip on a busy host, and keeps its envelopes large and cheap.
+     */
+    private static final long LONE_HORIZON_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final int SMOOTHING_INTERVALS = 4;
 
     /** In a burst, a session counts as light while it sends no more than this in each {@link #LIGHT_INTERVAL_NS}. */
@@ -201,7 +207,8 @@ final class SessionQueue {
         boolean isBacklogged = hasStandingQueue && hadStandingQueue;
         if (isBacklogged) {
             // One interval's rate may be a stall's, and credit grows back slowly, so each cut is by half at most.
-            long bytes = Math.max((long) (bytesPerNs * horizonNs), Math.min(creditBytes / 2, usualRing.capacity()));
+            long keptNs = account.clientTags.isShared() ? horizonNs : Math.max(horizonNs, LONE_HORIZON_NS);
+            long bytes = Math.max((long) (bytesPerNs * keptNs), Math.min(creditBytes / 2, usualRing.capacity()));
             creditBytes = Math.clamp(Math.max(bytes, floorBytes), Math.min(MIN_CREDIT_BYTES, maxBytes), maxBytes);
         } else if (!hasStandingQueue) {
             creditBytes = Math.min(maxBytes, creditBytes + creditBytes / (isBelowShare || !isOverloaded ? 4 : 16));
