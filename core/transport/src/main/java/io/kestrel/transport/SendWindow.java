@@ -144,6 +144,11 @@ public final class SendWindow {
         }
     }
 
+    /** The receiver has all that was sent, and room for only so much more, whatever it offered before. */
+    void onDrained(int roomBytes) {
+        limit = sent + roomBytes;
+    }
+
     /** Takes that many gaps from the datagram. A gap that is already waiting to be repaired is merged with it. */
     public void onGaps(Wire wire, int count) {
         for (int i = 0; i < count && wire.restBytes() >= ReceiveWindow.GAP_BYTES; i++) {

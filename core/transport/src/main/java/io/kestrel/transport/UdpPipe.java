@@ -80,6 +80,9 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
             return false;
         }
         sendWindow.onStatus(decoder.received(), decoder.window());
+        if (decoder.received() == sendWindow.sent()) {
+            sendWindow.onDrained(decoder.window());
+        }
         sendWindow.onGaps(wire, decoder.gaps());
         if (timedPosition >= 0 && decoder.received() > timedPosition) {
             timedPosition = -1;
@@ -116,17 +119,19 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     /** From now on it receives into that ring, and offers the other end a window to match. */
     public void widenIn(Ring wide) {
         replaceRings(out(), wide);
+        replyOwed = true;
     }
 
     /**
-     * Goes back to a smaller ring, unless bytes are waiting in the present one. That takes back room which was offered, so for one
-     * wide window the other end may send too far ahead, and must then repair that like a loss.
+     * Goes back to a smaller ring, unless bytes are waiting in the present one. That takes back room which was offered. A sender that
+     * does not hear of it in time sends too far ahead, and repairs that like a loss.
      */
     public boolean tryNarrowIn(Ring narrow) {
         if (readable() > 0 || receiveWindow.hasGaps()) {
             return false;
         }
         replaceRings(out(), narrow);
+        replyOwed = true;
         return true;
     }
 

@@ -275,7 +275,7 @@ final class PublisherSessions implements Acceptor.Sessions {
                         || session.session.version() < lane.wire.oldestVersion(),
                 nowNs);
         forgetDrained();
-        wideWindows.sweep(slots);
+        wideWindows.sweep(slots, lane);
         departed.sweep(nowNs);
         String trouble = inbox == null ? null : inbox.trouble();
         if (trouble != null && !trouble.equals(loggedTrouble)) {

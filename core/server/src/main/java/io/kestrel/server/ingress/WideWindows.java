@@ -50,16 +50,16 @@ final class WideWindows {
     }
 
     /** Moves the loans to match the sessions' needs. A slot may be null. */
-    void sweep(List<PublisherSession> slots) {
+    void sweep(List<PublisherSession> slots, Lane lane) {
         for (int slot = 0; slot < slots.size() && wideBytes(windowBytes) > windowBytes; slot++) {
             PublisherSession session = slots.get(slot);
             if (session != null && !session.isWide() && session.needBytes() >= windowBytes / 2) {
-                lendTo(session);
+                lendTo(session, lane);
             }
         }
     }
 
-    private void lendTo(PublisherSession session) {
+    private void lendTo(PublisherSession session, Lane lane) {
         Loan least = loans[0];
         for (Loan loan : loans) {
             least = loan.needBytes() < least.needBytes() ? loan : least;
@@ -69,8 +69,11 @@ final class WideWindows {
             least.queue = new Ring(memory.allocateForSession(wideBytes(windowBytes)));
         } else if (session.needBytes() < NEED_TO_DISPLACE * least.needBytes() || !least.holder.tryNarrow()) {
             return;
+        } else {
+            lane.markDirty(least.holder);
         }
         least.holder = session;
         session.widen(least.window, least.queue);
+        lane.markDirty(session);
     }
 }
