@@ -305,7 +305,8 @@ final class FairQueue implements EnvelopeQueue {
             boolean isInFirstBurst =
                     !mayCut && session.key.cap == null && session.account.creditBytes() == SessionAccount.UNLIMITED;
             boolean isSpared = isInFirstBurst || lagBytes > burstBytes / 2;
-            boolean isBacklogged = session.adjustCredit(targetNs, horizonNs, floorBytes, isSpared, isOverloaded(nowNs), nowNs);
+            boolean isBacklogged =
+                    session.adjustCredit(targetNs, horizonNs, floorBytes, isSpared, isOverloaded(nowNs), nowNs);
             if (isBacklogged && session.key.cap == null) {
                 overloadedUntilNs = nowNs + Math.max(2 * BURST_NS, 8 * horizonNs);
             }

@@ -189,12 +189,7 @@ final class SessionQueue {
      * {@code horizonNs}. Two, because a stall of the cluster makes one, and says nothing of the rate that will follow.
      */
     boolean adjustCredit(
-            long targetNs,
-            long horizonNs,
-            long floorBytes,
-            boolean isBelowShare,
-            boolean isOverloaded,
-            long nowNs) {
+            long targetNs, long horizonNs, long floorBytes, boolean isBelowShare, boolean isOverloaded, long nowNs) {
         int maxBytes = key.maxCreditBytes();
         int creditBytes = account.creditBytes();
         if (servedBytes == 0 && !isEmpty() && !isInBurst) {
