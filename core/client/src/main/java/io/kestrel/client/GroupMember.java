@@ -65,15 +65,12 @@ public final class GroupMember implements AutoCloseable {
     volatile boolean isAside;
 
     boolean wantsAside;
-    /** As {@link Turns#current}, of the last call of its handler. */
-    long turn;
+    /** Another member may be given its words once it has moved, so a reader on another thread checks that this is still the same. */
+    volatile Mark mark = Mark.unset();
 
     int strikes;
 
     private long closedAt;
-    private long markedPosition = UNPLACED;
-    private long markedBatch;
-    private long markedChecksum;
 
     GroupMember(From from, Bookmark resumedFrom, Filter filter, Handler handler) {
         this.from = from;
@@ -95,18 +92,24 @@ public final class GroupMember implements AutoCloseable {
     /** As {@link Subscriber#position}; negative until it is located. Another thread may ask, to show progress. */
     public long position() {
         GroupReader own = reader;
+        Mark marked = mark;
+        long markedPosition = marked.position();
         long passed = own == null || slot < 0 || blockHandler != null ? UNPLACED : own.passed();
         // A reader goes on without the members that have left it.
         VarHandle.acquireFence();
         passed = isClosed ? closedAt : own == reader ? passed : UNPLACED;
-        return Math.max(Math.max(position, passed), markedPosition);
+        return marked == mark ? Math.max(Math.max(position, passed), markedPosition) : position();
     }
 
     /** As {@link Subscriber#bookmark}. After a block, it follows that block's last message. It is still there when the member has ended. */
     public Optional<Bookmark> bookmark() {
-        return markedPosition == UNPLACED
-                ? Optional.ofNullable(resumedFrom).filter(_ -> isLocated())
-                : Optional.of(new Bookmark(markedPosition, streamId, markedBatch, markedChecksum));
+        Mark marked = mark;
+        Bookmark last = marked.toBookmark(streamId);
+        VarHandle.acquireFence();
+        if (marked != mark) {
+            return bookmark();
+        }
+        return last == null ? Optional.ofNullable(resumedFrom).filter(_ -> isLocated()) : Optional.of(last);
     }
 
     /** As {@link Subscriber#lagBytes}, of the reader that it shares. */
@@ -132,6 +135,7 @@ public final class GroupMember implements AutoCloseable {
      */
     public void stepAside() {
         wantsAside = !isAside;
+        askForAttention();
     }
 
     /** Whether it has been set aside. It comes back once it is live, after five seconds at the earliest. */
@@ -144,12 +148,14 @@ public final class GroupMember implements AutoCloseable {
     public void close() {
         closedAt = position();
         isClosed = true;
+        askForAttention();
     }
 
-    /** The handler is about to be given the entry with that bookmark. */
-    void mark(long end, long batchPosition, long checksum) {
-        markedPosition = end;
-        markedBatch = batchPosition;
-        markedChecksum = checksum;
+    /** A reader that takes it later looks for itself. */
+    private void askForAttention() {
+        GroupReader own = reader;
+        if (own != null) {
+            own.flag(this);
+        }
     }
 }

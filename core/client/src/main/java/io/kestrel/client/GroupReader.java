@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -29,8 +30,6 @@ final class GroupReader implements Subscriber.Handler {
     private static final int TICKS_PER_WINDOW = 16;
     /** A replay crawls if its handlers take a tick for less. With a tick of 4 ms, that is about the stream's peak. */
     private static final int REPLAY_BYTES_PER_TICK = 1 << 20;
-
-    private static final GroupMember[] NOBODY = {};
 
     /** Ends a poll early. A subscriber goes on with the next message. */
     private static final class SliceEnded extends RuntimeException {
@@ -62,13 +61,11 @@ final class GroupReader implements Subscriber.Handler {
     private final StalenessTracker blockBacklog;
 
     private final Queue<GroupMember> waiting = new PriorityQueue<>(Comparator.comparingLong(member -> member.position));
-    private final FilterTable table = new FilterTable();
-    private GroupMember[] bySlot = NOBODY;
-    /** These two are replaced and never changed, since members leave during a walk. */
-    private GroupMember[] unfiltered = NOBODY;
+    private final MemberSlots slots = new MemberSlots();
+    /** Members that have been closed, or want to step aside. */
+    private final Queue<GroupMember> flagged = new ConcurrentLinkedQueue<>();
 
-    private GroupMember[] ofBlocks = NOBODY;
-    private int admitted;
+    private volatile boolean hasFlagged;
     private long nextAdmission = Long.MAX_VALUE;
 
     /** The members that take messages have been given all before this position. */
@@ -113,7 +110,7 @@ final class GroupReader implements Subscriber.Handler {
     }
 
     boolean isEmpty() {
-        return admitted == 0 && waiting.isEmpty();
+        return slots.count == 0 && waiting.isEmpty();
     }
 
     /** Whether members may move to it, or from it. The rest of a batch may have been filtered for those that it has now. */
@@ -132,13 +129,16 @@ final class GroupReader implements Subscriber.Handler {
     }
 
     List<GroupMember> members() {
-        return Stream.concat(Arrays.stream(bySlot).filter(Objects::nonNull), waiting.stream())
+        return Stream.concat(Arrays.stream(slots.members).filter(Objects::nonNull), waiting.stream())
                 .toList();
     }
 
     void add(GroupMember member) {
         member.reader = this;
         waiting.add(member);
+        if (member.isClosed || member.wantsAside) {
+            flag(member);
+        }
         nextAdmission = Math.min(nextAdmission, member.position);
         wantsMessages |= member.blockHandler == null || awaitsTime;
         wantsEvents |= member.filter.passesEvents();
@@ -153,19 +153,16 @@ final class GroupReader implements Subscriber.Handler {
         hasShrunk = true;
         if (member.slot < 0) {
             waiting.remove(member);
-            return;
-        }
-        if (member.blockHandler != null) {
-            ofBlocks = without(ofBlocks, member);
-        } else if (member.filter.passesAllMessages()) {
-            unfiltered = without(unfiltered, member);
         } else {
-            table.remove(member.slot);
+            member.history = subscriber.cursor.history();
+            slots.remove(member);
         }
-        member.history = subscriber.cursor.history();
-        bySlot[member.slot] = null;
-        member.slot = -1;
-        admitted--;
+    }
+
+    /** For any thread. The reader attends to that member before it calls another handler. */
+    void flag(GroupMember member) {
+        flagged.add(member);
+        hasFlagged = true;
     }
 
     /** Ends the members that needed what it cannot read. Those that are further on go to another reader. */
@@ -210,17 +207,19 @@ final class GroupReader implements Subscriber.Handler {
     public void onMessage(Message message) {
         message.decode();
         reach(message.position());
-        if (admitted > ofBlocks.length) {
+        if (slots.count > slots.ofBlocks.length) {
             LastEntry entry = subscriber.cursor.lastEntry;
             long end = message.nextPosition();
             long batch = entry.batchPosition();
             long checksum = entry.checksum();
             boolean _ = checkTick();
-            for (GroupMember member : unfiltered) {
-                deliver(member, message, end, batch, checksum);
+            attendToFlagged();
+            for (int slot : slots.unfiltered) {
+                deliver(slot, message, end, batch, checksum);
             }
+            FilterTable table = slots.table;
             for (int i = 0, count = table.match(message.client(), message.topic()); i < count; i++) {
-                deliver(bySlot[table.matched(i)], message, end, batch, checksum);
+                deliver(table.matched(i), message, end, batch, checksum);
             }
             endSliceIfDue();
         }
@@ -230,11 +229,11 @@ final class GroupReader implements Subscriber.Handler {
     public void onEvent(Event event) {
         reach(event.position());
         LastEntry entry = subscriber.cursor.lastEntry;
-        for (GroupMember member : bySlot) {
+        for (GroupMember member : slots.members) {
             if (member != null && member.filter.passesEvents()) {
                 requireFresh(subscriber.cursor.backlog, entry.batchOffset());
                 call(member, handler -> {
-                    member.mark(event.nextPosition(), entry.batchPosition(), entry.checksum());
+                    member.mark.set(entry);
                     handler.onEvent(event);
                 });
             }
@@ -264,19 +263,24 @@ final class GroupReader implements Subscriber.Handler {
         members().forEach(this::matchSource);
     }
 
-    private void deliver(GroupMember member, Message message, long end, long batch, long checksum) {
+    private void deliver(int slot, Message message, long end, long batch, long checksum) {
         if (hasTicked) {
             requireFresh(subscriber.cursor.backlog, subscriber.cursor.lastEntry.batchOffset());
         }
-        if (isServed(member)) {
-            member.mark(end, batch, checksum);
-            turns.begin(member);
+        GroupMember.Handler handler = slots.handlers[slot];
+        if (handler != null) {
+            long[] marks = slots.marks;
+            Mark.set(marks, slot * Mark.WORDS, end, batch, checksum);
+            turns.begin(marks, slot * Mark.WORDS);
             try {
-                member.handler.onMessage(message);
+                handler.onMessage(message);
             } catch (RuntimeException | Error e) {
-                endFailedTurn(member, e);
+                endFailedTurn(slots.members[slot], e);
             }
-            endTurn(member);
+            turns.end();
+            if (hasFlagged || tick.nanoTime() != seenTick) {
+                endTurn(slots.members[slot]);
+            }
         }
     }
 
@@ -285,14 +289,15 @@ final class GroupReader implements Subscriber.Handler {
         long end = subscriber.position();
         admitUpTo(end);
         passed = end;
-        if (ofBlocks.length == 0 || awaitsTime) {
+        if (slots.ofBlocks.length == 0 || awaitsTime) {
             return;
         }
         block.wrap(buffer, offset, length, subscriber.cursor.history());
         blockBacklog.readFrom(subscriber.cursor.backlog.times());
         blockBacklog.onPoll();
         boolean _ = checkTick();
-        for (GroupMember member : ofBlocks) {
+        for (int slot : slots.ofBlocks) {
+            GroupMember member = slots.members[slot];
             if (isServed(member) && member.position < end) {
                 block.startAt(member.position);
                 deliverBlock(member);
@@ -307,8 +312,7 @@ final class GroupReader implements Subscriber.Handler {
         }
         if (isServed(member)) {
             if (block.messages() > 0) {
-                LastEntry entry = block.lastEntry;
-                member.mark(entry.position(), entry.batchPosition(), entry.checksum());
+                member.mark.set(block.lastEntry);
             }
             member.position = block.nextPosition();
             turns.begin(member);
@@ -329,7 +333,7 @@ final class GroupReader implements Subscriber.Handler {
         passed = position;
         if (awaitsTime) {
             awaitsTime = false;
-            Arrays.stream(ofBlocks).forEach(member -> member.position = position);
+            Arrays.stream(slots.ofBlocks).forEach(slot -> slots.members[slot].position = position);
         }
     }
 
@@ -349,23 +353,7 @@ final class GroupReader implements Subscriber.Handler {
     private void admit(GroupMember member) {
         member.position = member.position == GroupMember.UNPLACED ? passed : member.position;
         member.streamId = subscriber.streamId();
-        int slot = admitted < bySlot.length && bySlot[admitted] == null
-                ? admitted
-                : Arrays.asList(bySlot).indexOf(null);
-        if (slot < 0) {
-            slot = bySlot.length;
-            bySlot = Arrays.copyOf(bySlot, 2 * slot + 1);
-        }
-        bySlot[slot] = member;
-        member.slot = slot;
-        admitted++;
-        if (member.blockHandler != null) {
-            ofBlocks = with(ofBlocks, member);
-        } else if (member.filter.passesAllMessages()) {
-            unfiltered = with(unfiltered, member);
-        } else {
-            table.add(slot, member.filter);
-        }
+        slots.add(member);
         matchSource(member);
         matchLiveness(member);
     }
@@ -444,10 +432,19 @@ final class GroupReader implements Subscriber.Handler {
         if (checkTick() && isServed(member)) {
             blame(member);
         }
-        if (member.wantsAside && isServed(member)) {
-            member.wantsAside = false;
-            member.isAside = true;
-            leave(member, null);
+        attendToFlagged();
+    }
+
+    private void attendToFlagged() {
+        if (hasFlagged) {
+            hasFlagged = false;
+            for (GroupMember member; (member = flagged.poll()) != null; ) {
+                if (member.reader == this && (member.isClosed || member.wantsAside)) {
+                    member.isAside |= member.wantsAside;
+                    member.wantsAside = false;
+                    leave(member, null);
+                }
+            }
         }
     }
 
@@ -464,12 +461,12 @@ final class GroupReader implements Subscriber.Handler {
     /** As in a sampling profiler, the kernel's tick shows who takes the time, and no call needs a clock of its own. */
     private void blame(GroupMember member) {
         if (++ticks % TICKS_PER_WINDOW == 0) {
-            Arrays.stream(bySlot).filter(Objects::nonNull).forEach(each -> each.strikes = 0);
+            Arrays.stream(slots.members).filter(Objects::nonNull).forEach(each -> each.strikes = 0);
         }
         long lagNs = subscriber.lagNs();
         boolean isHarmful = subscriber.isLive()
                 ? lagNs > lagAtTickNs && (lagNs > harmfulLagNs || subscriber.lagBytes() > harmfulLagBytes)
-                : passed - passedAtTick < REPLAY_BYTES_PER_TICK && admitted + waiting.size() > 1;
+                : passed - passedAtTick < REPLAY_BYTES_PER_TICK && slots.count + waiting.size() > 1;
         lagAtTickNs = lagNs;
         passedAtTick = passed;
         if (isHarmful && ++member.strikes >= STRIKES) {
@@ -489,15 +486,5 @@ final class GroupReader implements Subscriber.Handler {
         remove(member);
         member.failure = failure;
         onLeft.accept(member);
-    }
-
-    private static GroupMember[] with(GroupMember[] members, GroupMember added) {
-        GroupMember[] more = Arrays.copyOf(members, members.length + 1);
-        more[members.length] = added;
-        return more;
-    }
-
-    private static GroupMember[] without(GroupMember[] members, GroupMember gone) {
-        return Arrays.stream(members).filter(member -> member != gone).toArray(GroupMember[]::new);
     }
 }

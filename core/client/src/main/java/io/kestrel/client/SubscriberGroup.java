@@ -194,7 +194,7 @@ public final class SubscriberGroup implements AutoCloseable {
     void evacuate(long turn) {
         for (GroupReader reader : readers) {
             for (GroupMember member : reader.members()) {
-                if (member.turn == turn) {
+                if (member.mark.turn() == turn) {
                     member.isAside = true;
                     reader.isAside = true;
                     reader.sinceNs = host.clock().nanoTime();
@@ -231,7 +231,7 @@ public final class SubscriberGroup implements AutoCloseable {
 
     private void takeArrivals() {
         for (GroupMember member; (member = arrivals.poll()) != null; ) {
-            member.turn = Turns.NONE;
+            Mark.setTurn(member.mark.words(), member.mark.at(), Turns.NONE);
             unstarted.computeIfAbsent(startOf(member), _ -> new ArrayList<>()).add(member);
         }
     }

@@ -15,8 +15,14 @@ final class Turns {
     private volatile boolean isWanted;
 
     void begin(GroupMember member) {
-        member.turn = ++count;
-        current.setRelease(count);
+        begin(member.mark.words(), member.mark.at());
+    }
+
+    /** For the member whose {@link Mark} is there. */
+    void begin(long[] marks, int at) {
+        long turn = ++count;
+        Mark.setTurn(marks, at, turn);
+        current.setRelease(turn);
     }
 
     void end() {
