@@ -19,12 +19,19 @@ final class Loader implements Worker {
     /** A loader with many connections offers more in a cycle, so that their datagrams fill up when it is behind. */
     private static final int OFFERS_PER_LINK = 16;
 
+    /**
+     * A gateway with a connection of its own offers all that is due in one turn, as its own thread would. After this many turns the
+     * loader sends, and takes answers, so that neither waits until it has been round hundreds of gateways.
+     */
+    private static final int TURNS_PER_CYCLE = 16;
+
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** A connection, and those of its gateways that it has pushed back. */
     static final class Link {
         final Connection connection;
         final ArrayDeque<Gateway> blocked = new ArrayDeque<>();
+        int gateways;
         boolean offeredTo;
 
         Link(Connection connection) {
@@ -78,6 +85,7 @@ final class Loader implements Worker {
     void addGateway(Link link, int index, Ledger ledger, Arrivals arrivals) {
         Gateway gateway = new Gateway(this, gateways.size(), link, index, ledger, arrivals);
         gateways.add(gateway);
+        link.gateways++;
         dueTimes.set(gateway.slot, gateway.nextDueNs());
     }
 
@@ -173,26 +181,35 @@ final class Loader implements Worker {
 
     private int offerWhatIsDue(long nowNs) {
         int offers = 0;
-        for (int most = Math.max(OFFERS_PER_CYCLE, OFFERS_PER_LINK * links.length);
-                offers < most && nextDueNs() <= nowNs;
-                offers++) {
+        int most = Math.max(OFFERS_PER_CYCLE, OFFERS_PER_LINK * links.length);
+        for (int turns = 0; turns < TURNS_PER_CYCLE && offers < most && nextDueNs() <= nowNs; ) {
             Gateway gateway = gateways.get(dueTimes.earliestSlot());
-            Link link = gateway.link;
-            Publisher.Offer offer = gateway.offer(payloads, scratch, nowNs);
-            if (offer == Publisher.Offer.ACCEPTED) {
-                accepted++;
-                dueTimes.set(gateway.slot, gateway.nextDueNs());
-                if (!link.offeredTo) {
-                    link.offeredTo = true;
-                    offeredTo.add(link);
-                }
-            } else {
-                dueTimes.set(gateway.slot, Arrivals.NEVER);
-                if (offer != Publisher.Offer.ENDED) {
-                    blocked++;
-                    link.blocked.add(gateway);
-                }
-            }
+            boolean isAlone = gateway.link.gateways == 1;
+            offers += offer(gateway, isAlone ? OFFERS_PER_CYCLE : 1, nowNs);
+            turns += isAlone ? 1 : 0;
+        }
+        return offers;
+    }
+
+    /** Offers that gateway's due messages, up to that many, and returns how many offers it made. */
+    private int offer(Gateway gateway, int most, long nowNs) {
+        Link link = gateway.link;
+        int offers = 0;
+        Publisher.Offer offer;
+        do {
+            offer = gateway.offer(payloads, scratch, nowNs);
+            offers++;
+        } while (offer == Publisher.Offer.ACCEPTED && offers < most && gateway.nextDueNs() <= nowNs);
+        boolean isAccepted = offer == Publisher.Offer.ACCEPTED;
+        accepted += isAccepted ? offers : offers - 1;
+        dueTimes.set(gateway.slot, isAccepted ? gateway.nextDueNs() : Arrivals.NEVER);
+        if (!link.offeredTo && (isAccepted || offers > 1)) {
+            link.offeredTo = true;
+            offeredTo.add(link);
+        }
+        if (!isAccepted && offer != Publisher.Offer.ENDED) {
+            blocked++;
+            link.blocked.add(gateway);
         }
         return offers;
     }

@@ -28,6 +28,12 @@ final class Publishers implements AutoCloseable {
     /** An outbox, and a ledger before it grows, holds this much of its traffic: a fail-over's worth. */
     private static final double BUFFERED_SECONDS = 0.1;
 
+    /** A loader spends about 0.5 microseconds on a message, and 10 on a datagram and its answer. */
+    private static final int MESSAGES_PER_EXCHANGE = 20;
+
+    /** A loader that is short of time gathers each connection's messages for about this long. That saves a light one nothing. */
+    private static final double GATHERING_SECONDS = 0.004;
+
     private static final int REQUEST_OVERHEAD_BYTES = 48;
     private static final int MIN_OUTBOX_BYTES = 256 << 10;
     private static final int MAX_OUTBOX_BYTES = 16 << 20;
@@ -50,7 +56,7 @@ final class Publishers implements AutoCloseable {
         Traffic traffic = load.traffic();
         List<Share> links = spread(traffic.gateways(), traffic::rate, load.sockets());
         int threadCount = threadCount(traffic.rate(), readerThreads);
-        for (Share share : spread(links.size(), link -> links.get(link).weight, threadCount)) {
+        for (Share share : groupAlike(links, threadCount)) {
             Loader loader = addLoader("loader-" + loaders.size());
             for (int index : share.members) {
                 Loader.Link link = connect(loader, links.get(index).weight);
@@ -182,6 +188,36 @@ final class Publishers implements AutoCloseable {
                     lightest.weight += weight.applyAsDouble(item);
                 });
         return shares;
+    }
+
+    /**
+     * Gives each loader connections of a like rate, and about the same work. A loader that goes round hundreds of light connections
+     * takes milliseconds, and a busy one among them could send only one window in each round.
+     */
+    private static List<Share> groupAlike(List<Share> links, int maxLoaders) {
+        List<Integer> busiestFirst = IntStream.range(0, links.size())
+                .boxed()
+                .sorted(Comparator.comparingDouble(link -> -links.get(link).weight))
+                .toList();
+        double workLeft = links.stream().mapToDouble(Publishers::workOf).sum();
+        List<Share> groups = new ArrayList<>();
+        for (int next = 0, loadersLeft = Math.min(maxLoaders, links.size()); loadersLeft > 0; loadersLeft--) {
+            Share group = new Share();
+            do {
+                group.members.add(busiestFirst.get(next));
+                group.weight += workOf(links.get(busiestFirst.get(next++)));
+            } while (links.size() - next >= loadersLeft
+                    && (loadersLeft == 1
+                            || group.weight + workOf(links.get(busiestFirst.get(next))) / 2 < workLeft / loadersLeft));
+            workLeft -= group.weight;
+            groups.add(group);
+        }
+        return groups;
+    }
+
+    /** In messages a second, with each exchange of datagrams counted as the messages that would cost as much. */
+    private static double workOf(Share link) {
+        return link.weight + MESSAGES_PER_EXCHANGE * link.weight / (1 + link.weight * GATHERING_SECONDS);
     }
 
     private static final class Share {
