@@ -98,6 +98,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Long writes stop at a block's end](whole-blocks.md)
 - [Power cuts on the new disk path](power-cuts.md)
 - [Polling for the log's writes](polled-writes.md)
+- [The core that finishes writes](the-core-that-finishes-writes.md)
 - [Which file the next write goes into](spare-segments.md)
 - [One scheduler for a node's disk](disk-scheduler.md)
 - [Seals: one hash chain, the same on every node](seals.md)
