@@ -67,6 +67,25 @@ class FeedPathTest extends RelayFixture {
     }
 
     @Test
+    void replayOverAPathThatDropsJumboFramesLosesOnlyItsProbes() {
+        for (int i = 0; i < 3; i++) {
+            publishBursts(60);
+        }
+        rig.hosts.forEach(node -> rig.fabric.narrow(node, rig.outside, Wire.USUAL_DATAGRAM_BYTES));
+        rig.tap(datagram -> lengths.add(datagram.bytes().length));
+        publishedHash();
+        lengths.clear();
+
+        Receiver late = new Receiver(rig);
+
+        rig.await("it has read everything", () -> late.positions.equals(sender.positions));
+        assertThat(countedByNodes(Counter.REPLAY_BYTES_SENT)).isPositive();
+        assertThat(lengths)
+                .filteredOn(length -> length > Wire.USUAL_DATAGRAM_BYTES)
+                .hasSizeBetween(1, 10);
+    }
+
+    @Test
     void filteredReadersGetFewerAndLongerTurnsWhileTheirFeedIsLoaded() {
         startRelay(relayProgram, new Relay.Options(1));
         List<Reader> readers = startReaders(20, options(Filter.client(1)), relayHost);

@@ -48,7 +48,6 @@ final class ExtractSender {
     private boolean isRun;
     private int maxBytes;
     private int leftBytes;
-    private long nowNs;
     /** The send window's, of the next datagram; negative for a repair. */
     private long offset;
 
@@ -79,13 +78,12 @@ final class ExtractSender {
     }
 
     /** For the next {@link #send} or {@link #repair}, whose datagrams hold no more than {@code mostBytes} each. Only a run's may be jumbo frames. */
-    void readFrom(StrideIndex source, boolean comesFromArchive, int mostBytes, boolean asRun, long atNs) {
+    void readFrom(StrideIndex source, boolean comesFromArchive, int mostBytes, boolean asRun) {
         index = source;
         index.markFor(reader);
         isFromArchive = comesFromArchive;
         maxBytes = mostBytes;
         isRun = asRun;
-        nowNs = atNs;
     }
 
     /**
@@ -99,12 +97,12 @@ final class ExtractSender {
         leftBytes = isRun ? maxBytes : 1;
         long position = ledger.positionOf(offset);
         putWanted(position, Math.max(position, heldBackEnd), end);
-        if (sentEnd == position && mayWait && nowNs < progressDueNs) {
+        if (sentEnd == position && mayWait && feed.nowNs < progressDueNs) {
             heldBackEnd = end;
             return 0;
         }
         sendRest();
-        progressDueNs = nowNs + PROGRESS_GAP_NS;
+        progressDueNs = feed.nowNs + PROGRESS_GAP_NS;
         return (int) (offset - fromOffset);
     }
 
@@ -213,8 +211,8 @@ final class ExtractSender {
                 .committedNs(committed.timeNs)
                 .flow(flow)
                 .fromArchive(Wire.flag(isFromArchive));
-        roomBytes =
-                Math.min(isRun ? jumbo.allowedBytes(nowNs) : jumbo.usualBytes(), Math.max(maxBytes, LEAST_ROOM_BYTES));
+        roomBytes = Math.min(
+                isRun ? jumbo.allowedBytes(feed.nowNs) : jumbo.usualBytes(), Math.max(maxBytes, LEAST_ROOM_BYTES));
         freeBytes = roomBytes;
         sampleEnd = committed.end;
         runEnd = -1;

@@ -99,7 +99,7 @@ public final class Feed implements Worker {
     final TokenBucket repairs;
     final FeedGroup feedGroup;
     final SubscriberSessions subscriberSessions;
-    public final RevocationGuard revocationGuard;
+    final RevocationGuard revocationGuard;
     final ReaderAuth auth;
     final SeekService seekService;
     final OfferSender offers;
@@ -126,7 +126,9 @@ public final class Feed implements Worker {
     /** Null unless this is one of a relay's several feeds. It is set before their threads start. */
     FeedBalancer balancer;
 
-    private long nowNs;
+    /** When the present cycle began. */
+    long nowNs;
+
     private long sweepDueNs;
 
     private long streamId = StreamId.UNKNOWN;
@@ -211,7 +213,7 @@ public final class Feed implements Worker {
     @Override
     public int doWork() {
         nowNs = clock.nanoTime();
-        revocationGuard.onCycle(terms.isCurrent(nowNs), terms.isServed(nowNs), nowNs);
+        revocationGuard.onCycle(terms.isCurrent(nowNs), feedGroup.sourceIsInTouch && terms.isServed(nowNs), nowNs);
         int receives = 1;
         while (socket.receive(receiver) > 0 && receives < RECEIVES_PER_CYCLE) {
             receives++;
@@ -320,7 +322,7 @@ public final class Feed implements Worker {
             return true;
         }
         if (type == SeatRequestDecoder.TEMPLATE_ID && wire.read(seatRequest)) {
-            subscriberSession.sender.onSeatRequest(seatRequest, nowNs);
+            subscriberSession.sender.onSeatRequest(seatRequest);
             return true;
         }
         if (type == ReaderFilterDecoder.TEMPLATE_ID) {

@@ -36,6 +36,15 @@ public final class FeedGroup {
     final ForwardingLimit forwardingLimit;
     final FreshTickets freshTickets;
 
+    // A relay's receiver writes these three.
+    /** The relay's ID, and then those of the relays that its stream has come through; empty on a node. No array changes once it is here. */
+    public volatile int[] path = {};
+
+    /** The feed from which the relay takes the stream. */
+    public volatile long source;
+
+    public volatile boolean sourceIsInTouch;
+
     private final List<Long> addresses;
     private final int maxSessions;
     private final SessionCounts clients = new SessionCounts();

@@ -17,9 +17,6 @@ import org.agrona.concurrent.NanoClock;
 final class OfferSender {
     private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** This relay's ID, and then those of the relays that its stream has come through; empty on a node. The relay's receiver replaces the array. */
-    volatile int[] relays = {};
-
     private final Feed feed;
     private final Feed.Station station;
     private final Wire wire;
@@ -128,7 +125,7 @@ final class OfferSender {
                 .lacksRoom(Wire.flag(reader.sender.filter.lacksRoom()))
                 .expiredSegments(ExpiredEnd.inSegments(
                         archive.expiredEnd(), feed.reader.geometry().segmentBytes()));
-        for (int relay : relays) {
+        for (int relay : feed.feedGroup.path) {
             wire.out().putInt(wire.extend(Integer.BYTES), relay);
         }
         history.write(wire.out(), wire.extend(history.bytes()));

@@ -43,7 +43,6 @@ final class RelayAuth implements ReaderAuth {
 
     private final Socket.Listener answers = this::onAnswer;
 
-    private volatile long source;
     private long pollDueNs = Long.MIN_VALUE;
 
     RelayAuth(Feed feed, Feed.Station station, Socket uplink, long nonce) {
@@ -60,13 +59,6 @@ final class RelayAuth implements ReaderAuth {
         this.retiredKeys = new RetiredKeys(key, feed.feedGroup.freshTickets, wire, uplink, ~nonce);
         this.uplink = uplink;
         this.keepsReceipts = station.tellsNodes();
-    }
-
-    /** For the relay receiver's thread: the feed from which the relay takes the stream. */
-    void setSource(long address) {
-        if (source != address) {
-            source = address;
-        }
     }
 
     @Override
@@ -141,7 +133,7 @@ final class RelayAuth implements ReaderAuth {
         } else if (mayForward(session, from, nowNs)) {
             routedSessions[route] = session;
             routedFrom[route] = from;
-            wire.forward(uplink, source);
+            wire.forward(uplink, feed.feedGroup.source);
             uplink.flush();
         }
         return true;
@@ -153,12 +145,12 @@ final class RelayAuth implements ReaderAuth {
             pollDueNs = nowNs + BUSY_POLL_NS;
             uplink.receive(answers);
             if (feed.revocationGuard.isInTouch()) {
-                retiredKeys.poll(source, nowNs);
+                retiredKeys.poll(feed.feedGroup.source, nowNs);
             } else {
                 retiredKeys.onOutOfTouch(nowNs);
             }
             if (keepsReceipts) {
-                receipts.poll(source, feed.revocationGuard.isInTouch(), nowNs);
+                receipts.poll(feed.feedGroup.source, feed.revocationGuard.isInTouch(), nowNs);
             }
         }
     }
@@ -179,7 +171,7 @@ final class RelayAuth implements ReaderAuth {
         }
         int route = Hashing.hash(wire.session(), ROUTES - 1);
         if (routedSessions[route] == wire.session() && routedFrom[route] != 0) {
-            if (type == TicketDecoder.TEMPLATE_ID && from == source) {
+            if (type == TicketDecoder.TEMPLATE_ID && from == feed.feedGroup.source) {
                 retiredKeys.onIssued(feed.clock.nanoTime());
             }
             wire.forward(feed.socket, routedFrom[route]);

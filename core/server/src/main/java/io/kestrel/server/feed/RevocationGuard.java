@@ -14,7 +14,6 @@ public final class RevocationGuard {
 
     private final long leaseNs;
 
-    private volatile boolean sourceIsInTouch;
     private boolean hasRun;
     private boolean isOver;
     private long lastNs;
@@ -38,15 +37,9 @@ public final class RevocationGuard {
         return nowNs < inTouchUntilNs;
     }
 
-    /** For a relay's mirror: whether its source is in touch, however far the relay trails that. */
-    public void setSourceIsInTouch(boolean isInTouch) {
-        if (sourceIsInTouch != isInTouch) {
-            sourceIsInTouch = isInTouch;
-        }
-    }
-
-    void onCycle(boolean isCurrent, boolean isServed, long nowNs) {
-        inTouchUntilNs = isCurrent || (isServed && sourceIsInTouch) ? nowNs + MAX_WAIT_NS : inTouchUntilNs;
+    /** @param hasSourceInTouch on a relay: it is being served by a source that is in touch, however far it trails that */
+    void onCycle(boolean isCurrent, boolean hasSourceInTouch, long nowNs) {
+        inTouchUntilNs = isCurrent || hasSourceInTouch ? nowNs + MAX_WAIT_NS : inTouchUntilNs;
         if (!hasRun || nowNs - lastNs > LONG_PAUSE_NS) {
             // What was sent to it during a pause is read first, and makes it seem current.
             doubtNs = hasRun ? 2 * leaseNs : 0;

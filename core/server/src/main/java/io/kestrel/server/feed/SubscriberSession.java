@@ -167,7 +167,6 @@ final class SubscriberSession {
     /** The demand's gaps are next in the wire. */
     void onDemand(DemandDecoder demand, long atNs) {
         nowNs = atNs;
-        sender.setTime(atNs);
         if (demand.received() > MAX_POSITION) {
             return;
         }
@@ -228,7 +227,6 @@ final class SubscriberSession {
             return 0;
         }
         nowNs = atNs;
-        sender.setTime(atNs);
         sendWindow.pace(leastRoundTripNs, atNs);
         int repaired = sendWindow.needsRepair() ? repair(Math.min(maxBytes, REPAIR_TURN_BYTES)) : 0;
         if (isGathering(commit)) {

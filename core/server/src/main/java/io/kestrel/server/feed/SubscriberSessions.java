@@ -158,7 +158,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
                 }
             } else if (subscriberSession.isWaiting(commit)) {
                 // Otherwise the disk would be read for a whole stride at each short turn.
-                subscriberSession.sender.keepStride(nowNs);
+                subscriberSession.sender.keepStride();
                 wantsMore = true;
             }
         }

@@ -55,7 +55,6 @@ final class SupplySender implements SendWindow.Source {
     private boolean isFromArchive;
     private boolean stuck;
     private long missingUntilNs = Long.MIN_VALUE;
-    private long nowNs;
 
     SupplySender(Feed feed, Session session, SendWindow sendWindow) {
         this.feed = feed;
@@ -100,10 +99,6 @@ final class SupplySender implements SendWindow.Source {
         return ledger.positionOf(sendWindow.dueAt(ledger.offsetOf(commit)));
     }
 
-    void setTime(long atNs) {
-        nowNs = atNs;
-    }
-
     void markAsStandby() {
         strides.cancel();
         strides = feed.strides.ticketOfStandby();
@@ -145,7 +140,7 @@ final class SupplySender implements SendWindow.Source {
 
     /** Takes the gaps that are next in the wire. */
     void onGaps() {
-        jumbo.onLoss(nowNs);
+        jumbo.onLoss(feed.nowNs);
         for (Wire wire = feed.wire; wire.restBytes() >= ReceiveWindow.GAP_BYTES; wire.skip(ReceiveWindow.GAP_BYTES)) {
             long from = wire.in().getLong(wire.restOffset());
             long to = wire.in().getLong(wire.restOffset() + Long.BYTES);
@@ -154,18 +149,18 @@ final class SupplySender implements SendWindow.Source {
     }
 
     /** Answers the reader's request for a seat in a sweep. Only a reader that could be sent the whole stream gets one. */
-    void onSeatRequest(SeatRequestDecoder request, long atNs) {
+    void onSeatRequest(SeatRequestDecoder request) {
         boolean isAllowed = session.grant().mayReadEverything()
                 && feed.revocationGuard.isOver()
                 && mayHave(0)
                 && request.position() >= 0;
-        int sweep = isAllowed ? strides.rider.askForSeat(request.position(), request.history(), atNs) : -1;
+        int sweep = isAllowed ? strides.rider.askForSeat(request.position(), request.history(), feed.nowNs) : -1;
         feed.wire.begin(feed.seat).session(session.id()).sweep(sweep);
         session.send(feed.wire, feed.socket);
     }
 
-    void keepStride(long atNs) {
-        strides.keep(sent(), atNs);
+    void keepStride() {
+        strides.keep(sent(), feed.nowNs);
     }
 
     void releaseStrides() {
@@ -196,7 +191,7 @@ final class SupplySender implements SendWindow.Source {
     }
 
     boolean isMissing() {
-        return stuck && nowNs < missingUntilNs;
+        return stuck && feed.nowNs < missingUntilNs;
     }
 
     void close() {
@@ -212,47 +207,55 @@ final class SupplySender implements SendWindow.Source {
         if (isFiltered) {
             return sendFiltered(position, maxBytes);
         }
+        // A datagram has one commit time, so old bytes and new ones do not share it. That holds for a replay too, as a
+        // relay passes these times on to readers that are live.
         CommitTimes.Sample committed = feed.commitTimes.covering(position);
-
-        beginSupply(position, false, committed.timeNs);
+        long committedNs = committed.timeNs;
         boolean isRun = isRun(position, maxBytes);
-        // A datagram has one commit time, so old bytes and new ones do not share it.
-        int wanted =
-                (int) Math.min(isRun ? maxBytes : Math.min(maxBytes, jumbo.usualBytes()), committed.end - position);
-        if (!mayHave(position + wanted)) {
+        long end = Math.min(position + (isRun ? maxBytes : Math.min(maxBytes, jumbo.usualBytes())), committed.end);
+        if (!mayHave(end)) {
             return 0;
         }
-        int bytes = sendFromMemory(position, wanted, isRun);
-        return bytes > 0 || history != feed.terms.historyId() ? bytes : replay(position, maxBytes);
+        int bytes = supply(position, end, null, committedNs);
+        StrideCache.Slot slot = bytes == 0 && history == feed.terms.historyId() ? archived(position) : null;
+        if (slot != null) {
+            bytes = supply(position, Math.min(end, feed.reader.geometry().strideEnd(position)), slot, committedNs);
+            feed.counters.add(Counter.REPLAY_BYTES_SENT, isPeer ? 0 : bytes);
+        }
+        return bytes;
     }
 
-    /** Sends datagrams that share the header which has been begun. Returns how far it got before the bytes had left memory. */
-    private int sendFromMemory(long position, int wanted, boolean isRun) {
+    /** Sends that range from a stride of the archive, or without one from memory, for as long as it is there. Returns how many bytes went. */
+    private int supply(long from, long to, StrideCache.Slot slot, long committedNs) {
         Wire wire = feed.wire;
-        int done = 0;
-        while (done < wanted) {
-            int bytes = nextBytes(position + done, wanted - done, isRun);
-            if (!feed.terms.copy(position + done, wire.out(), wire.extend(0), bytes)
-                    || history != feed.terms.historyId()) {
+        wire.begin(feed.supply)
+                .session(session.id())
+                .flow(flow)
+                .fromArchive(Wire.flag(slot != null))
+                .committedNs(committedNs);
+        long at = from;
+        while (at < to) {
+            int bytes =
+                    (int) (to - at > jumbo.usualBytes() ? Math.min(to - at, jumbo.allowedBytes(feed.nowNs)) : to - at);
+            if (slot != null) {
+                int offset = (int) (at - feed.reader.geometry().strideStart(at));
+                wire.out().putBytes(wire.extend(0), slot.bytes, offset, bytes);
+            } else if (!feed.terms.copy(at, wire.out(), wire.extend(0), bytes) || history != feed.terms.historyId()) {
                 break;
             }
-            feed.supply.position(position + done);
+            feed.supply.position(at);
             wire.extend(bytes);
             session.send(wire, feed.socket);
             wire.extend(-bytes); // Back to the end of the header.
-            done += bytes;
+            jumbo.onSent(at, bytes);
+            at += bytes;
         }
-        return done;
+        return (int) (at - from);
     }
 
     /** Repairs and probes of a narrow path go one usual datagram at a time, as the window counts them so. */
     private boolean isRun(long offset, int maxBytes) {
         return offset == sendWindow.sent() && maxBytes > usualDatagramBytes;
-    }
-
-    /** How many of those bytes the next datagram carries. */
-    private int nextBytes(long position, int wanted, boolean isRun) {
-        return isRun ? jumbo.take(position, wanted, nowNs) : Math.min(wanted, jumbo.usualBytes());
     }
 
     private int routePayloadBytes() {
@@ -288,7 +291,7 @@ final class SupplySender implements SendWindow.Source {
         if (stuck) {
             return 0;
         }
-        extracts.readFrom(index, isFromArchive, maxBytes, isRun(offset, maxBytes), nowNs);
+        extracts.readFrom(index, isFromArchive, maxBytes, isRun(offset, maxBytes));
         int bytes = (int) (repairEnd - offset);
         if (isRepair) {
             extracts.repair(position, end);
@@ -319,49 +322,12 @@ final class SupplySender implements SendWindow.Source {
             return null;
         }
         long stride = feed.reader.geometry().strideStart(position);
-        StrideCache.Slot slot = strides.get(stride, position < feed.reader.oldest(), nowNs);
+        StrideCache.Slot slot = strides.get(stride, position < feed.reader.oldest(), feed.nowNs);
         if (slot == null) {
             return null;
         }
         stuck = slot.hasFailed();
-        missingUntilNs = slot.isMissing() ? nowNs + Feeds.MISSING_LASTS_NS : Long.MIN_VALUE;
+        missingUntilNs = slot.isMissing() ? feed.nowNs + Feeds.MISSING_LASTS_NS : Long.MIN_VALUE;
         return stuck ? null : slot;
-    }
-
-    /** Sends as much of one stride as is wanted. */
-    private int replay(long position, int wanted) {
-        StrideCache.Slot slot = archived(position);
-        if (slot == null) {
-            return 0;
-        }
-        long stride = feed.reader.geometry().strideStart(position);
-        int offset = (int) (position - stride);
-        int end = Math.min(offset + wanted, slot.bytes.capacity());
-        supply(slot, stride, offset, end, isRun(position, wanted));
-        feed.counters.add(Counter.REPLAY_BYTES_SENT, isPeer ? 0 : end - offset);
-        return end - offset;
-    }
-
-    private void supply(StrideCache.Slot slot, long stride, int from, int to, boolean isRun) {
-        for (int at = from; at < to; ) {
-            // A relay passes these times on to readers that are live, so here too old bytes and new share no datagram.
-            CommitTimes.Sample committed = feed.commitTimes.covering(stride + at);
-            Wire wire = beginSupply(stride + at, true, committed.timeNs);
-            int bytes = nextBytes(stride + at, (int) Math.min(to - at, committed.end - (stride + at)), isRun);
-            wire.out().putBytes(wire.extend(bytes), slot.bytes, at, bytes);
-            session.send(wire, feed.socket);
-            at += bytes;
-        }
-    }
-
-    private Wire beginSupply(long position, boolean fromArchive, long committedNs) {
-        feed.wire
-                .begin(feed.supply)
-                .session(session.id())
-                .position(position)
-                .flow(flow)
-                .fromArchive(Wire.flag(fromArchive))
-                .committedNs(committedNs);
-        return feed.wire;
     }
 }

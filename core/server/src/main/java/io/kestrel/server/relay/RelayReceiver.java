@@ -83,7 +83,7 @@ final class RelayReceiver implements Worker {
             RelayFeeds feeds) {
         this.clock = host.clock();
         this.relays[0] = host.random().nextInt() | 1;
-        feeds.setRelays(relays);
+        feeds.group.path = relays;
         upstream.avoidRelay(relays[0]);
         this.network = network;
         this.upstream = upstream;
@@ -130,7 +130,9 @@ final class RelayReceiver implements Worker {
         }
         int work = located ? copy() : locate();
         passOnPath();
-        feeds.setSource(upstream.sourceAddress());
+        if (feeds.group.source != upstream.sourceAddress()) {
+            feeds.group.source = upstream.sourceAddress();
+        }
         warnings.poll(nowNs);
         return work;
     }
@@ -175,7 +177,7 @@ final class RelayReceiver implements Worker {
             if (relays[hop] != upstream.relayAt(hop - 1)) {
                 relays = relays.clone();
                 relays[hop] = upstream.relayAt(hop - 1);
-                feeds.setRelays(relays);
+                feeds.group.path = relays;
             }
         }
     }
@@ -278,7 +280,9 @@ final class RelayReceiver implements Worker {
             lease.offer(upstream.commit(), upstream.currentUntilNs(leaseNs), upstream.confirmedNs());
         }
         lease.passOn(terms, nowNs);
-        feeds.setSourceIsInTouch(upstream.isInTouch());
+        if (feeds.group.sourceIsInTouch != upstream.isInTouch()) {
+            feeds.group.sourceIsInTouch = upstream.isInTouch();
+        }
         // The readers on this host may do better than a source that supplies nothing, unless the stream is quiet.
         boolean getsOn = work > 0 || (upstream.commit() <= chain.position() && upstream.isInTouch());
         hopefulUntilNs = getsOn && upstream.isServed() ? nowNs + SEARCH_NS : hopefulUntilNs;
