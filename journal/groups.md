@@ -111,3 +111,21 @@ Groups add about 1,500 lines to `core`, against a budget of 450. They replace no
 
 An independent check stopped a majority, and had one handler block in `onSourceLost`. Its neighbours moved to a new reader, which had not yet waited for a source, so they were told that it was back. Eight slow members were told of the outage 1.1 s apart, the last after 10.3 s.
 A member now takes its wait with it, and the new reader counts no progress before that member's position. The last is told after 3.2 s.
+
+## Members at many expired places
+
+The simulator (seed 9200018) left three members waiting for 5 s. Seven had waited on one replay, six of them at places that then expired. The replay needed a second to be sure, and ended only the member that it had reached.
+The others got new readers, which at once gathered behind the next expired place. So one member was told each second, and one whose place had not expired waited for them all.
+Now nobody waits for a replay that has yet to read anything, and an expiry ends all who wait in that segment. `GroupAfterLossTest` has 40 such members, who took over 30 s before.
+
+## What a crowd of joiners costs its neighbours
+
+One group of 300 at the peak, with 50 that joined 1 to 2.8 s back, four times in a run. A second thread sampled the stack whenever a poll had lasted 5 ms.
+**Our first guess was `munmap`,** which takes 15 ms for 256 MiB of small pages. But the rings have huge pages. The time went to starting 16 readers in one poll, each of which touches a ring of 1 MiB, and to polling all searches as urgently as the live reader.
+
+| the live members' worst wait, ms | the first time | later |
+|---|--:|--:|
+| before | 347 | 25; 20; 30 |
+| one search begins in a poll, and searches get only spare time | 32 | 18; 13; 11 |
+
+With no joiners that wait was 2 to 12 ms. What is left the first time is loading classes.

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.Filter;
 import io.kestrel.log.FilterTable;
@@ -53,8 +54,7 @@ final class GroupReader implements Subscriber.Handler {
     private final Consumer<GroupMember> onLeft;
     private final NanoClock tick;
     private final long harmfulLagNs;
-    /** A fast stream may leave memory well before it is stale. */
-    private final long harmfulLagBytes;
+    private final long segmentBytes;
 
     private final Block block = new Block();
     /** Blocks are judged by their oldest messages, which the subscriber's own tracker has passed. */
@@ -99,7 +99,7 @@ final class GroupReader implements Subscriber.Handler {
         this.turns = turns;
         this.tick = tick;
         this.harmfulLagNs = SubscriberGroup.harmfulLagNs(cluster);
-        this.harmfulLagBytes = cluster.settings().segmentBytes() / 2;
+        this.segmentBytes = cluster.settings().segmentBytes();
         this.onLeft = onLeft;
         this.blockBacklog = subscriber.cursor.backlog.downstream();
         subscriber.cursor.tellRunsTo(this::onRun);
@@ -167,8 +167,11 @@ final class GroupReader implements Subscriber.Handler {
 
     /** Ends the members that needed what it cannot read. Those that are further on go to another reader. */
     void fail(RuntimeException why) {
+        // Segments expire whole, and each further reader would take a second to learn the same.
+        long restBytes = why instanceof ExpiredException ? ~subscriber.cursor.offset() & segmentBytes - 1 : 0;
+        long lastNeeded = restBytes > 0 ? subscriber.position() + restBytes : passed;
         for (GroupMember member : members()) {
-            boolean isReached = member.slot >= 0 || member.position <= passed || !subscriber.isLocated();
+            boolean isReached = member.slot >= 0 || member.position <= lastNeeded || !subscriber.isLocated();
             leave(member, isReached && !member.isClosed ? why : null);
         }
     }
@@ -464,8 +467,9 @@ final class GroupReader implements Subscriber.Handler {
             Arrays.stream(slots.members).filter(Objects::nonNull).forEach(each -> each.strikes = 0);
         }
         long lagNs = subscriber.lagNs();
+        // A fast stream may leave memory well before it is stale.
         boolean isHarmful = subscriber.isLive()
-                ? lagNs > lagAtTickNs && (lagNs > harmfulLagNs || subscriber.lagBytes() > harmfulLagBytes)
+                ? lagNs > lagAtTickNs && (lagNs > harmfulLagNs || subscriber.lagBytes() > segmentBytes / 2)
                 : passed - passedAtTick < REPLAY_BYTES_PER_TICK && slots.count + waiting.size() > 1;
         lagAtTickNs = lagNs;
         passedAtTick = passed;

@@ -354,6 +354,7 @@ public final class SubscriberGroup implements AutoCloseable {
     /**
      * A live reader joins a live one, and a replay a replay. So only a reader that has itself proved level tells its members so. The newer
      * of two live ones moves, as it has fewer members. But its source may always trail a little, so now and then the older may move instead.
+     * Nobody waits for a replay that has yet to read anything, as its place may have expired.
      */
     private GroupReader targetFor(int index, boolean isTidying, long nowNs) {
         Subscriber own = readers.get(index).subscriber;
@@ -364,6 +365,7 @@ public final class SubscriberGroup implements AutoCloseable {
             long gapBytes = own.cursor.offset() - other.cursor.offset();
             if (i != index
                     && readers.get(i).mayMerge()
+                    && (other.isLive() || other.place.hasBegun())
                     && gapBytes >= 0
                     && gapBytes <= reachBytes
                     && other.isLive() == own.isLive()

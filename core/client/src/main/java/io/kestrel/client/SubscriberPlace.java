@@ -71,6 +71,10 @@ final class SubscriberPlace implements AutoCloseable {
         return isFound() && (hasBegun || from.kind() != From.Kind.START) && !cursor.awaitsBookmark();
     }
 
+    boolean hasBegun() {
+        return hasBegun;
+    }
+
     /** Once it is found: as {@link Place#hasPassedTime}. */
     boolean hasPassedTime() {
         return start.hasPassedTime();

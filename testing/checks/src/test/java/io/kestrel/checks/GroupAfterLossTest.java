@@ -21,6 +21,7 @@ import io.kestrel.transport.Grant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +79,25 @@ class GroupAfterLossTest extends LossScenario {
         early.forEach(member -> assertThat(member.failure).isInstanceOf(ExpiredException.class));
         assertThat(recent.positions)
                 .containsExactlyElementsOf(writer.acknowledged.tailMap(first).keySet());
+    }
+
+    @Test
+    void membersThatWaitAtManyExpiredPlacesAreAllToldAtOnce() {
+        cluster = new Disaster(1, 3, false, 2 * SECOND);
+        writer = cluster.writer(1).publish(1500);
+        open(false);
+        List<Member> late = LongStream.range(0, 40)
+                .mapToObj(rank -> join(From.number(1 + rank * 35), new Member()))
+                .toList();
+        pollUntil(() -> late.stream().allMatch(each -> each.member.isLocated()) && group.readers() == 1);
+        for (int round = 0; round < 5; round++) {
+            cluster.world.runFor(SECOND);
+            writer.publish(200);
+        }
+
+        long startNs = cluster.world.nowNs();
+        pollUntil(() -> late.stream().allMatch(each -> each.failure instanceof ExpiredException));
+        assertThat(cluster.world.nowNs() - startNs).isLessThan(4 * SECOND);
     }
 
     /** Behind a thin link, so that a replay can be caught under way. */
