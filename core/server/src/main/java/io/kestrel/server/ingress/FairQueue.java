@@ -1,6 +1,7 @@
 package io.kestrel.server.ingress;
 
 import io.kestrel.log.Ring;
+import io.kestrel.server.runtime.Leadership;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.TokenBucket;
 import java.util.ArrayList;
@@ -105,10 +106,8 @@ final class FairQueue implements EnvelopeQueue {
     private long intervalEndNs = Long.MIN_VALUE;
 
     private long overloadedUntilNs = Long.MIN_VALUE;
-    private long horizonNs;
     private long floorBytes;
     private int burstBytes = MIN_BURST_BYTES;
-    private int ceilingBytes = Request.FIRST_CREDIT_BYTES;
 
     /** @param newestIdOf gives the ID under which a key and its renewal share one queue, and so one share and one cap */
     FairQueue(LongUnaryOperator newestIdOf) {
@@ -163,21 +162,6 @@ final class FairQueue implements EnvelopeQueue {
     /** Whether some session has lately wanted more than the cluster could give it. A key's own cap does not count. */
     boolean isOverloaded(long nowNs) {
         return nowNs < overloadedUntilNs;
-    }
-
-    /** How far a flow may fall behind its share and still make up for it. */
-    int lagBytes() {
-        return burstBytes;
-    }
-
-    /** The most credit for a session whose own rate has not earned it more. */
-    int ceilingBytes() {
-        return ceilingBytes;
-    }
-
-    /** For how long of its own rate a session has earned credit. */
-    long earnedNs() {
-        return HORIZONS_EARNED * horizonNs;
     }
 
     @Override
@@ -240,7 +224,7 @@ final class FairQueue implements EnvelopeQueue {
      *
      * @param hasStood false while the backlog is still a burst, which begins no cut
      */
-    void poll(CommitWindow window, boolean hasStood, long nowNs) {
+    void poll(CommitWindow window, Leadership leadership, boolean hasStood, long nowNs) {
         for (int i = overCap.size() - 1; i >= 0; i--) {
             if (overCap.get(i).cap == null || overCap.get(i).cap.available(nowNs) > 0) {
                 enter(overCap.remove(i), nowNs);
@@ -248,7 +232,7 @@ final class FairQueue implements EnvelopeQueue {
         }
         if (nowNs >= intervalEndNs) {
             intervalEndNs = nowNs + Math.max(MIN_INTERVAL_NS, 2 * window.commitNs());
-            adjustCredit(window, hasStood || isOverloaded(nowNs), nowNs);
+            adjustCredit(window, leadership, hasStood || isOverloaded(nowNs), nowNs);
         }
     }
 
@@ -287,9 +271,9 @@ final class FairQueue implements EnvelopeQueue {
     }
 
     /** A busy session should have enough unanswered for one commit, and for a short wait in front of it. */
-    private void adjustCredit(CommitWindow window, boolean mayCut, long nowNs) {
+    private void adjustCredit(CommitWindow window, Leadership leadership, boolean mayCut, long nowNs) {
         long targetNs = Math.max(MIN_TARGET_WAIT_NS, window.commitNs() / 4);
-        horizonNs = window.commitNs() + 3 * targetNs;
+        long horizonNs = window.commitNs() + 3 * targetNs;
         floorBytes = (long) (window.bytesPerNs() * MIN_CREDIT_NS);
         double topBytesPerNs = 0;
         int waiting = 0;
@@ -325,11 +309,11 @@ final class FairQueue implements EnvelopeQueue {
         burstBytes = burstBytes(fairBytesPerNs * Math.max(BURST_NS, 2 * horizonNs));
         int allBytes = burstBytes(2 * window.bytesPerNs() * horizonNs);
         int roomyBytes = Math.max(Request.FIRST_CREDIT_BYTES, allBytes);
-        ceilingBytes = (int) Math.min(
-                roomyBytes,
-                isOverloaded(nowNs)
-                        ? Math.max(burstBytes, floorBytes)
-                        : window.isNarrow() ? ceilingBytes : 2L * ceilingBytes);
+        long grownBytes = (window.isNarrow() ? 1L : 2L) * leadership.creditCeilingBytes;
+        long ceilingBytes = isOverloaded(nowNs) ? Math.max(burstBytes, floorBytes) : grownBytes;
+        leadership.creditCeilingBytes = (int) Math.min(roomyBytes, ceilingBytes);
+        leadership.earnedNs = HORIZONS_EARNED * horizonNs;
+        leadership.shareLagBytes = burstBytes;
     }
 
     private static int burstBytes(double bytes) {

@@ -108,8 +108,8 @@ public final class IngressScheduler {
         roomLimit = roomEnd;
         limit = Math.min(bufferLimit, roomLimit);
         windowLimit = Math.min(limit, window.limit(commit));
-        fairQueue.poll(window, nowNs >= standsAtNs, nowNs);
-        publishLimits();
+        fairQueue.poll(window, leadership, nowNs >= standsAtNs, nowNs);
+        limitFollowers();
         isSharingFairly = nowNs >= standsAtNs
                 || window.isNarrow()
                 || fairQueue.isOverloaded(nowNs)
@@ -154,17 +154,8 @@ public final class IngressScheduler {
         fairQueue.close();
     }
 
-    /** Each field is written only when it changes, as the lanes and replicators read them all the time. */
-    private void publishLimits() {
-        if (leadership.creditCeilingBytes != fairQueue.ceilingBytes()) {
-            leadership.creditCeilingBytes = fairQueue.ceilingBytes();
-        }
-        if (leadership.earnedNs != fairQueue.earnedNs()) {
-            leadership.earnedNs = fairQueue.earnedNs();
-        }
-        if (leadership.shareLagBytes != fairQueue.lagBytes()) {
-            leadership.shareLagBytes = fairQueue.lagBytes();
-        }
+    /** The field is written only when it changes, as the replicators read it all the time. */
+    private void limitFollowers() {
         long inFlightBytes = window.maxInFlightBytes(sink.position() - commit);
         if (leadership.maxInFlightBytes != inFlightBytes) {
             link.setPublishersHeld(window.isNarrow());
