@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
  */
 @Tag("slow")
 class LostZoneTest {
-    /** A twentieth of 5 Gbit/s, which keeps the test short. {@code verification/audit/lost-zone} runs the full size. */
+    /** A twentieth of 5 Gbit/s, which keeps the test short. {@code verification/audit/lost_zone.py} runs the full size. */
     private static final long FLOW_BYTES_PER_SECOND = 31_250_000;
 
     private static final long STREAM_BYTES_PER_SECOND = FLOW_BYTES_PER_SECOND * 3 / 5;

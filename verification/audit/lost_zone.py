@@ -5,7 +5,7 @@ Every link has a delay of 0.5 ms each way, and each flow between zones is capped
 network namespaces of their own, with their data in /dev/shm. It needs root and iproute2, and exits 1 if a publish
 fails or a node does not catch up. KESTREL_JAR chooses another build.
 
-    verification/audit/lost-zone --rate 2000000 --bytes 120
+    verification/audit/lost_zone.py --rate 2000000 --bytes 120
 """
 import argparse
 import contextlib
