@@ -176,8 +176,9 @@ public final class Bench {
             long delivered = subscribers.deliveries() - deliveries;
             answers += answered;
             deliveries += delivered;
-            progress.accept(String.format(
-                    Locale.ROOT, "%6.1f s %,12d answered %,15d delivered", toNs / 1e9, answered, delivered));
+            int behind = subscribers.behind();
+            String format = "%6.1f s %,12d answered %,15d delivered" + (behind > 0 ? " %,7d behind" : "");
+            progress.accept(String.format(Locale.ROOT, format, toNs / 1e9, answered, delivered, behind));
         }
     }
 

@@ -17,6 +17,7 @@ final class Board {
     private static final int POSITION = 0;
 
     private static final int DELIVERIES = 8;
+    private static final int BEHIND = 16;
 
     private final UnsafeBuffer words;
 
@@ -62,7 +63,8 @@ final class Board {
         return Integer.compareUnsigned(subscriber, words.getIntAcquire(ABSENT)) < 0;
     }
 
-    void setProgress(int row, long slowestPosition, long deliveries) {
+    void setProgress(int row, long slowestPosition, long deliveries, int behind) {
+        words.putIntRelease(slot(row) + BEHIND, behind);
         words.putLongRelease(slot(row) + POSITION, slowestPosition + 1);
         words.putLongRelease(slot(row) + DELIVERIES, deliveries);
     }
@@ -75,6 +77,11 @@ final class Board {
     /** How many of the run's messages the row's subscribers have been given, in all. */
     long deliveries(int row) {
         return words.getLongAcquire(slot(row) + DELIVERIES);
+    }
+
+    /** How many of the row's subscribers have fallen behind, and not yet caught up. */
+    int behind(int row) {
+        return words.getIntAcquire(slot(row) + BEHIND);
     }
 
     private static int slot(int row) {

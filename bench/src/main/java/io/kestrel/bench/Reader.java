@@ -52,6 +52,7 @@ abstract class Reader implements Worker {
 
     final void showProgress() {
         long delivered = 0;
+        int behind = 0;
         long slowest = Long.MAX_VALUE - 1;
         for (int i = 0; i < seats.size(); i++) {
             Seat seat = seats.get(i);
@@ -59,7 +60,8 @@ abstract class Reader implements Worker {
             seat.onPosition(position);
             slowest = seat.hasFailed ? slowest : Math.min(slowest, position);
             delivered += seat.count;
+            behind += seat.isBehind() ? 1 : 0;
         }
-        room.board().setProgress(row.index(), slowest, delivered);
+        room.board().setProgress(row.index(), slowest, delivered, behind);
     }
 }

@@ -103,6 +103,11 @@ abstract class Seat implements GroupMember.Handler {
         caughtUp++;
     }
 
+    /** Other threads ask only to show progress. */
+    final boolean isBehind() {
+        return fellBehind > caughtUp;
+    }
+
     final boolean isOfRun(Message message) {
         return Integer.compareUnsigned(message.client() - firstClient, clients) < 0
                 && message.position() >= firstPosition;

@@ -68,6 +68,10 @@ final class Subscribers implements AutoCloseable {
                 .sum();
     }
 
+    int behind() {
+        return seating.rows.stream().mapToInt(row -> board.behind(row.index())).sum();
+    }
+
     /** Once closed: of those that read every message one by one, the itemized ones first. */
     List<Audit> audits() {
         return report.receipts().stream()
