@@ -92,3 +92,8 @@ The readers' compilers also took three cores, as code for replays ran for the fi
 **Cores of their own.** Before `--subscriber-cores`, groups waited for a core for a quarter to half as long as they ran, though the host had idle ones. With it, that fell to a tenth or less, and an overloaded group no longer took cores from the feeds.
 
 **Wake-ups.** An ordinary subscriber of the whole stream cost 0.2 to 0.27 of a core, of which about half is its naps of 20 µs. Ten of them kept two to five threads waiting for a core. A longer nap would cost latency, and was not tried.
+
+## The second attempt
+
+**The question for a borrowed machine.** With [the index](an-index-for-a-host.md), [longer naps](naps.md), cheaper groups, wider windows and more feeding threads, do 5,000 subscribers, 2,000 of the whole stream, and 500 processes now keep up for a minute, through the faults?
+Each needs 32 cores that do nothing else, for minutes, and the second needs AVX-512. The quiet machines that we could have for a few minutes lacked that. One machine answers it.
