@@ -2,6 +2,7 @@ package io.kestrel.chost;
 
 import io.kestrel.client.Bookmark;
 import io.kestrel.client.Holder;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
@@ -116,6 +117,9 @@ final class Hello {
     From from() {
         long start = fields.getLong(START);
         From.Kind kind = From.Kind.values()[field(FROM, From.Kind.SEQ.ordinal())];
+        if (kind == From.Kind.NUMBER && start < 1) {
+            throw new Ending(Cause.INVALID, "Message numbers start at 1.");
+        }
         return switch (kind) {
             case START -> From.START;
             case LIVE -> From.LIVE;
@@ -143,7 +147,12 @@ final class Hello {
         if (!lines.stream().allMatch(KEY_LINE.asMatchPredicate()) || lines.size() == MAX_KEY_LINES) {
             throw new Ending(Cause.INVALID, "The key file is no key; name one from `kestrel key add`.");
         }
-        Key key = KeyFile.parse(text);
+        Key key;
+        try {
+            key = KeyFile.parse(text);
+        } catch (KestrelException e) {
+            throw new Ending(Cause.INVALID, "In the key file, " + e.getMessage());
+        }
         if (key.grant().keepsCopy()) {
             throw new Ending(
                     Cause.INVALID, "A node's or a relay's key is not for a client; make one with `kestrel key add`.");
