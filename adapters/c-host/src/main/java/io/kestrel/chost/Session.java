@@ -25,6 +25,8 @@ final class Session implements Worker {
     private static final long PULSE_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MIN_LEASE_NS = TimeUnit.SECONDS.toNanos(2);
+    /** Nobody else sees a subscriber resume, so a dead one need not keep its place for a long {@code gateway_timeout}. */
+    private static final long MAX_READERS_LEASE_NS = TimeUnit.SECONDS.toNanos(10);
 
     private final Memory.Region mapping;
     private final Region region;
@@ -56,7 +58,8 @@ final class Session implements Worker {
         this.memory = new LentMemory(shared.memory());
         this.host = shared.with(memory);
         this.sockets = host.networks().get();
-        this.leaseNs = Math.max(MIN_LEASE_NS, 2 * cluster.settings().gatewayTimeoutNs());
+        long longestNs = Hello.isSubscribers(region) ? MAX_READERS_LEASE_NS : Long.MAX_VALUE;
+        this.leaseNs = Math.clamp(2 * cluster.settings().gatewayTimeoutNs(), MIN_LEASE_NS, longestNs);
     }
 
     static Session start(Memory.Region mapping, Host host, OwnRelay relay) {
