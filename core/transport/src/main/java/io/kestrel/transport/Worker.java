@@ -15,7 +15,12 @@ public interface Worker {
 
     /** Whether messages wait on this worker, so that it is worth spinning briefly before sleeping. */
     default boolean latencyMatters() {
-        return true;
+        return !worksInBulk();
+    }
+
+    /** Whether it computes for milliseconds at a time, as hashing does. Its thread then lets any other that wakes have the core at once. */
+    default boolean worksInBulk() {
+        return false;
     }
 
     /**

@@ -140,8 +140,8 @@ public final class LookupWorker implements Worker {
     }
 
     @Override
-    public boolean latencyMatters() {
-        return false;
+    public boolean worksInBulk() {
+        return true;
     }
 
     @Override

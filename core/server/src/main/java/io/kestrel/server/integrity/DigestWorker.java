@@ -150,8 +150,8 @@ public final class DigestWorker implements Worker {
     }
 
     @Override
-    public boolean latencyMatters() {
-        return false;
+    public boolean worksInBulk() {
+        return true;
     }
 
     /** The catalog was cut before the history was saved. It is cut again, as this thread may have been writing to it then. */

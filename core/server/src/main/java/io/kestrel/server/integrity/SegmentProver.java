@@ -132,8 +132,8 @@ public final class SegmentProver implements Worker {
     }
 
     @Override
-    public boolean latencyMatters() {
-        return false;
+    public boolean worksInBulk() {
+        return true;
     }
 
     /** Round robin among the jobs that can be hashed now; null if there is none. */

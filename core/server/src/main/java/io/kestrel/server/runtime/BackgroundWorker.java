@@ -12,7 +12,7 @@ public record BackgroundWorker(String name, Network network, long patienceNs, Bo
     }
 
     @Override
-    public boolean latencyMatters() {
-        return false;
+    public boolean worksInBulk() {
+        return true;
     }
 }

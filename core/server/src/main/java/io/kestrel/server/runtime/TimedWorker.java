@@ -30,7 +30,7 @@ public abstract class TimedWorker implements Worker {
     }
 
     @Override
-    public boolean latencyMatters() {
-        return false;
+    public boolean worksInBulk() {
+        return true;
     }
 }

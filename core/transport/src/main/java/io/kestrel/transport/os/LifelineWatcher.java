@@ -59,7 +59,7 @@ public final class LifelineWatcher implements AutoCloseable {
     }
 
     private void run() {
-        TimeSlice.shorten();
+        TimeSlice.request(TimeSlice.SHORT_NS);
         try (selector) {
             while (running) {
                 for (Watch watch : watches) {

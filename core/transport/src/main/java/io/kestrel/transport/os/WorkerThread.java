@@ -154,8 +154,8 @@ public final class WorkerThread implements AutoCloseable {
     private void run() {
         try (sharing;
                 StarvationDetector detector = new StarvationDetector(starvation, System.nanoTime())) {
-            if (spinNs > 0 && worker.latencyMatters()) {
-                TimeSlice.shorten();
+            if (spinNs > 0 && (worker.latencyMatters() || worker.worksInBulk())) {
+                TimeSlice.request(worker.worksInBulk() ? TimeSlice.LONG_NS : TimeSlice.SHORT_NS);
             }
             boolean shares = spinNs > 0 && worker.mayShareThread();
             boolean worked = false;

@@ -1,10 +1,15 @@
 package io.kestrel.transport.os;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.log.os.LibcFunction;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +34,7 @@ class WorkerThreadTest implements Worker {
     private final AtomicLong sleeps = new AtomicLong();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private volatile boolean latencyMatters = true;
+    private volatile boolean worksInBulk;
 
     @AfterEach
     void close() {
@@ -64,6 +70,16 @@ class WorkerThreadTest implements Worker {
         try (WorkerThread _ = WorkerThread.start(this, HOUR_NS, noSpinningUntil(Long.MAX_VALUE), failure::complete)) {
             await().until(() -> sleeps.get() == 1);
         }
+    }
+
+    @Test
+    void bulkWorkerAsksForALongerSliceThanTheKernelsThreadsHaveAndAnUrgentOneForAShorter() {
+        long usualNs = ownSliceNs();
+        assumeTrue(usualNs > 0, "this kernel has no slices for single threads");
+        assertThat(sliceOfWorkerNs()).isLessThan(usualNs);
+        worksInBulk = true;
+        latencyMatters = false;
+        assertThat(sliceOfWorkerNs()).isGreaterThan(usualNs);
     }
 
     @Test
@@ -108,6 +124,29 @@ class WorkerThreadTest implements Worker {
     @Override
     public boolean latencyMatters() {
         return latencyMatters;
+    }
+
+    @Override
+    public boolean worksInBulk() {
+        return worksInBulk;
+    }
+
+    private long sliceOfWorkerNs() {
+        CompletableFuture<Long> sliceNs = new CompletableFuture<>();
+        tasks.add(() -> sliceNs.complete(ownSliceNs()));
+        try (WorkerThread _ = WorkerThread.start(this, 1, failure::complete)) {
+            return sliceNs.join();
+        }
+    }
+
+    /** The fourth word of what sched_getattr gives, if the first says that the policy is the ordinary one; otherwise 0. */
+    private static long ownSliceNs() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment words = arena.allocate(JAVA_LONG, 6);
+            LibcFunction.named("syscall")
+                    .call(LibcFunction.AARCH64 ? 275 : 315, 0, words.address(), words.byteSize(), 0, 0);
+            return words.getAtIndex(JAVA_LONG, 0) >>> Integer.SIZE == 0 ? words.getAtIndex(JAVA_LONG, 3) : 0;
+        }
     }
 
     private StarvationDetector.Shared noSpinningUntil(long untilNs) {
