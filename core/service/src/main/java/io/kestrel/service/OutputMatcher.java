@@ -58,9 +58,14 @@ final class OutputMatcher implements Subscriber.Handler {
             throw outputsAreGone(message.seq() - 1);
         }
         lastObserved = message.seq();
-        long entry = observed.add(message.topic(), message.position(), message.length());
+        if (!observed.isEmpty() || !computed.startsWith(message.topic(), message.buffer(), message.offset(), message.length())) {
+            long entry = observed.add(message.topic(), message.position(), message.length());
         message.buffer()
                 .getBytes(message.offset(), observed.buffer.byteArray(), observed.offset(entry), message.length());
+        } else {
+            computed.removeFirst();
+            matched++;
+        }
     }
 
     /**
@@ -71,10 +76,11 @@ final class OutputMatcher implements Subscriber.Handler {
      */
     void match(long handledEnd, long historyStart) {
         for (; !observed.isEmpty(); matched++) {
-            if (!computed.isEmpty() && computed.startsLike(observed)) {
+            long first = observed.head();
+            if (computed.startsWith(observed.topic(first), observed.buffer, observed.offset(first), observed.length(first))) {
                 computed.removeFirst();
             } else {
-                long input = Output.inputPositionIn(observed.trailer(observed.head()));
+                long input = Output.inputPositionIn(observed.trailer(first));
                 if (computed.isEmpty() && input >= handledEnd) {
                     return;
                 }

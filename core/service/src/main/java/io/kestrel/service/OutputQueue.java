@@ -1,7 +1,7 @@
 package io.kestrel.service;
 
-import java.util.Arrays;
 import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /** A queue of outputs in one growing array, so that it allocates nothing in the steady state. An entry is named by an address that never changes. */
@@ -92,18 +92,17 @@ final class OutputQueue {
         buffer.putLong(offset(entry) + length(entry) - Output.TRAILER_BYTES, trailer);
     }
 
-    /** Whether both queues' first entries have the same topic and bytes. */
-    boolean startsLike(OutputQueue other) {
-        int from = offset(head);
-        int otherFrom = other.offset(other.head);
-        return topic(head) == other.topic(other.head)
-                && Arrays.equals(
-                        buffer.byteArray(),
-                        from,
-                        from + length(head),
-                        other.buffer.byteArray(),
-                        otherFrom,
-                        otherFrom + other.length(other.head));
+    /** Whether there is a first entry with that topic and those bytes. An entry has a trailer, so its last word may overlap the one before. */
+    boolean startsWith(long topic, DirectBuffer other, int at, int length) {
+        if (isEmpty() || topic(head) != topic || length(head) != length) {
+            return false;
+        }
+        int last = length - Long.BYTES;
+        long difference = trailer(head) ^ other.getLong(at + last);
+        for (int i = 0, own = offset(head); i < last; i += Long.BYTES) {
+            difference |= buffer.getLong(own + i) ^ other.getLong(at + i);
+        }
+        return difference == 0;
     }
 
     private int index(long entry) {
