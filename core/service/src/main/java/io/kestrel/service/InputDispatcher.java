@@ -29,7 +29,7 @@ final class InputDispatcher implements Subscriber.Handler, Context {
     private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** Early outputs leave in runs of this size, which share the cost of crossing to another thread. */
-    private static final int RUN_BYTES = 1 << 10;
+    private static final int RUN_BYTES = 8 << 10;
 
     final Timers timers = new Timers();
 
