@@ -42,8 +42,8 @@ final class InputDispatcher implements Subscriber.Handler, Context {
     private final Runnable onRun;
 
     private final UnsafeBuffer view = new UnsafeBuffer();
-    /** For an input with several outputs: the latest of each topic. */
-    private final Long2LongHashMap latestByTopic = new Long2LongHashMap(Long.MIN_VALUE);
+    /** The latest output of each topic. Addresses only rise, so an earlier input's do no harm, and are cleared only before the map would grow. */
+    private final Long2LongHashMap latestByTopic = new Long2LongHashMap(2048, 0.5f, Long.MIN_VALUE);
 
     private final Pause pause = new Pause();
 
@@ -206,13 +206,12 @@ final class InputDispatcher implements Subscriber.Handler, Context {
         for (long entry = firstOutput; entry < outputs.tail(); entry = outputs.next(entry)) {
             outputs.setTrailer(entry, outputs.next(entry) < outputs.tail() ? position | Output.MORE : position);
             long earlier = latestByTopic.put(outputs.topic(entry), entry);
-            if (earlier != latestByTopic.missingValue()) {
+            if (earlier >= firstOutput) {
                 outputs.setTrailer(earlier, position | Output.MORE | Output.MORE_OF_TOPIC);
             }
         }
-        // Clearing the map would cost as much as the largest input ever did.
-        for (long entry = firstOutput; entry < outputs.tail(); entry = outputs.next(entry)) {
-            latestByTopic.remove(outputs.topic(entry));
+        if (latestByTopic.size() > latestByTopic.resizeThreshold() / 2) {
+            latestByTopic.clear();
         }
     }
 }
