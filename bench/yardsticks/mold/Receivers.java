@@ -75,7 +75,10 @@ final class Receivers {
             for (int i = thread; i < count; i += threads) {
                 receivers.add(new Receiver(selector, deliveries.getLast(), i == 0));
             }
-            Thread.ofPlatform().daemon().start(() -> receive(selector));
+            if (count == 1) {
+                selector.close();
+            }
+            Thread.ofPlatform().daemon().start(count == 1 ? () -> spin(receivers.getFirst()) : () -> receive(selector));
         }
         zeroNs = System.nanoTime();
         Thread other = Thread.ofPlatform().start(() -> publish(2, otherRate));
@@ -161,6 +164,14 @@ final class Receivers {
         }
         published = client == 1 ? next - 1 : published;
         System.out.printf("client %d at %d/s: acknowledgment %s%n", client, perSecond, describe(acks));
+    }
+
+    /** A lone receiver spins, as feed handlers do. Waking it would be charged to the line's thread. */
+    private static void spin(Receiver receiver) {
+        while (true) {
+            receiver.read(false);
+            receiver.read(true);
+        }
     }
 
     private static void receive(Selector selector) {
