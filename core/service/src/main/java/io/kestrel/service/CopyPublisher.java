@@ -3,9 +3,7 @@ package io.kestrel.service;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.os.WorkerThread;
 import org.agrona.CloseHelper;
-import org.agrona.LangUtil;
 
 /** What a promoted {@link ServiceCopy} sends: the outputs that the stream lacks, and its requests for the time. */
 final class CopyPublisher implements AutoCloseable {
@@ -20,16 +18,13 @@ final class CopyPublisher implements AutoCloseable {
     private final CatchUpGate timerGate = new CatchUpGate(Timers.NONE);
     private final OverdueTimer timer;
 
-    private final WorkerThread thread;
-    private volatile Throwable failure;
     private long matchedBefore;
     private boolean waitsOnlyForTime;
 
     CopyPublisher(ServiceCopy.Setup setup, Network network, OutputMatcher matcher, InputDispatcher dispatcher) {
         this.timer = new OverdueTimer(setup.inputs().host().clock(), dispatcher);
         this.matcher = matcher;
-        this.twin = new Twin(setup.outputs(), setup.outputs().host().networks().get(), setup.client());
-        this.thread = WorkerThread.start(twin, setup.outputs().cluster().settings().spinNs(), thrown -> failure = thrown);
+        this.twin = new Twin(setup.outputs(), network, setup.client());
         this.timeRequester =
                 setup.inputs().equals(setup.outputs()) ? twin : new Twin(setup.inputs(), network, setup.client());
     }
@@ -40,18 +35,16 @@ final class CopyPublisher implements AutoCloseable {
         boolean wantsTime = timerNs != Timers.NONE
                 && inputs.isLocated()
                 && timerGate.admit(timerNs, inputs.position(), inputs.lagBytes()) == timerNs;
-        timeRequester.requestTime(wantsTime ? timerNs : Publisher.NO_TIME);
-        if (failure != null) {
-            LangUtil.rethrowUnchecked(failure);
-        }
+        timeRequester.publisher.requestTime(wantsTime ? timerNs : Publisher.NO_TIME);
+        int work = 0;
         if (outputs.isLocated()) {
             // After a pause, one poll of the inputs can cover megabytes of which the other reader has yet to hear.
             long aheadBytes = timeRequester == twin && inputs.isLocated() ? inputs.position() - outputs.position() : 0;
             long lagBytes = Math.max(outputs.lagBytes(), aheadBytes);
             long end = outputGate.admit(matcher.computed.tail(), outputs.position(), lagBytes);
-            twin.offer(matcher, end);
+            work += matcher.offer(twin.publisher, end);
         }
-        return timeRequester == twin ? 0 : timeRequester.doWork();
+        return work + twin.poll() + (timeRequester == twin ? 0 : timeRequester.poll());
     }
 
     /** Whether the copy has agreed with every output that the stream had when its twin opened. Only then are its outputs' numbers certain. */
@@ -60,12 +53,12 @@ final class CopyPublisher implements AutoCloseable {
     }
 
     long patienceNs() {
-        return timeRequester == twin ? Long.MAX_VALUE : timeRequester.patienceNs();
+        return Math.min(twin.patienceNs(), timeRequester.patienceNs());
     }
 
     @Override
     public void close() {
-        CloseHelper.closeAll(thread, twin, timeRequester, twin.network());
+        CloseHelper.closeAll(twin, timeRequester);
     }
 
     /** Whether outputs wait that the stream lacks, and none has come back since the last call; or the copy reads, but could ask no node for the time, or asks in vain. */

@@ -2,6 +2,7 @@ package io.kestrel.service;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
+import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 
 /**
@@ -22,6 +23,8 @@ final class OutputMatcher implements Subscriber.Handler {
     private final int client;
     private long matched;
     private long lastObserved;
+    private long nextOffer;
+    private long nextOfferSeq;
 
     OutputMatcher(int client) {
         this.client = client;
@@ -102,5 +105,29 @@ final class OutputMatcher implements Subscriber.Handler {
                             + " began before the inputs' did, or reconcile them and give every copy keepOutputsOfLostInputs("
                             + historyStart + "L).");
         }
+    }
+
+    /** Offers the computed outputs before that address, and returns how many the twin accepted. */
+    int offer(Publisher twin, long end) {
+        twin.confirmThrough(matched);
+        if (nextOfferSeq <= matched) {
+            nextOfferSeq = matched + 1;
+            nextOffer = computed.head();
+        }
+        int count = 0;
+        while (nextOffer < end
+                && nextOfferSeq > twin.lastSequenced()
+                && twin.offer(
+                                nextOfferSeq,
+                                computed.topic(nextOffer),
+                                computed.buffer,
+                                computed.offset(nextOffer),
+                                computed.length(nextOffer))
+                        == Publisher.Offer.ACCEPTED) {
+            nextOffer = computed.next(nextOffer);
+            nextOfferSeq++;
+            count++;
+        }
+        return count;
     }
 }

@@ -6,91 +6,27 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Publisher;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import java.util.concurrent.TimeUnit;
 
 /** A copy's share in the service's client ID. Outcomes are ignored: the client resends a twin's messages until they are in, and the copy reads them back. */
-final class Twin implements Publisher.Listener, Worker, AutoCloseable {
+final class Twin implements Publisher.Listener, AutoCloseable {
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
     private static final String TABLE_FULL =
             "the cluster has no room for another client ID; revoke the key that has filled its table, or try a key for at most "
                     + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
 
     /** It is replaced only before it has opened. */
-    private Publisher publisher;
-
-    /** These two belong to the twin's thread while it {@link #hasRun}, and otherwise to the copy's. */
-    private final OutputQueue run = new OutputQueue();
-
-    private long nextSeq;
-    private volatile boolean hasRun;
-    private volatile long matched;
-    private volatile long wantedTimeNs = Publisher.NO_TIME;
-    private volatile boolean isReady;
-    private final Network network;
+    Publisher publisher;
 
     private final ServiceCopy.Access access;
     private final Connection connection;
     private long retryNs;
-    private volatile long outputsAtOpening = Long.MAX_VALUE;
+    private long outputsAtOpening = Long.MAX_VALUE;
 
     Twin(ServiceCopy.Access access, Network network, int client) {
         this.access = access;
-        this.network = network;
         this.connection = access.connect(network);
         open(client);
-    }
-
-    /** For the copy's thread: hands over the computed outputs before that address, unless the last are still being offered. */
-    void offer(OutputMatcher matcher, long end) {
-        if (matched != matcher.matched()) {
-            matched = matcher.matched();
-        }
-        if (!hasRun) {
-            long first = nextSeq <= matched ? matcher.computed.head() : run.head();
-            if (first < end) {
-                nextSeq = Math.max(nextSeq, matched + 1);
-                run.copy(matcher.computed, first, end);
-                hasRun = true;
-                network.wake();
-            }
-        }
-    }
-
-    void requestTime(long timeNs) {
-        if (wantedTimeNs != timeNs) {
-            wantedTimeNs = timeNs;
-            network.wake();
-        }
-    }
-
-    private int offerRun() {
-        long through = matched;
-        publisher.confirmThrough(through);
-        int count = 0;
-        if (hasRun) {
-            for (; !run.isEmpty(); run.removeFirst(), nextSeq++, count++) {
-                long entry = run.head();
-                if (nextSeq > through
-                        && (nextSeq <= publisher.lastSequenced()
-                                || publisher.offer(nextSeq, run.topic(entry), run.buffer, run.offset(entry), run.length(entry))
-                                        != Publisher.Offer.ACCEPTED)) {
-                    return count;
-                }
-            }
-            hasRun = false;
-        }
-        return count;
-    }
-
-    @Override
-    public String name() {
-        return "twin";
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     private void open(int client) {
@@ -99,13 +35,8 @@ final class Twin implements Publisher.Listener, Worker, AutoCloseable {
     }
 
     /** @throws KestrelException if it can never publish again. After a conflict it does not, as the {@link OutputMatcher} is about to say more. */
-    @Override
-    public int doWork() {
-        publisher.requestTime(wantedTimeNs);
-        int work = offerRun() + connection.poll();
-        if (isReady != (publisher.state() == Publisher.State.OPEN && connection.hasSession())) {
-            isReady = !isReady;
-        }
+    int poll() {
+        int work = connection.poll();
         if (publisher.foundClientTableFull()) {
             throw cannotPublish(publisher.client(), TABLE_FULL);
         }
@@ -137,7 +68,7 @@ final class Twin implements Publisher.Listener, Worker, AutoCloseable {
 
     /** Whether it has the client ID, and a session with some node. */
     boolean isReady() {
-        return isReady;
+        return publisher.state() == Publisher.State.OPEN && connection.hasSession();
     }
 
     /** A clause for an alert. */
@@ -149,8 +80,7 @@ final class Twin implements Publisher.Listener, Worker, AutoCloseable {
                 .orElse("the leader is out of its reach, or has no room; check `kestrel status`");
     }
 
-    @Override
-    public long patienceNs() {
+    long patienceNs() {
         return connection.patienceNs();
     }
 
