@@ -116,9 +116,7 @@ final class InputDispatcher implements Subscriber.Handler, Context {
             throw new IllegalArgumentException("An output has at most " + maxBytes + " bytes, not " + length + ".");
         }
         buffer.boundsCheck(offset, length);
-        long entry = outputs.add(topic, position, length + Output.TRAILER_BYTES);
-        buffer.getBytes(offset, outputs.buffer.byteArray(), outputs.offset(entry), length);
-        outputs.setTrailer(entry, position);
+        outputs.setTrailer(outputs.add(topic, position, buffer, offset, length, Output.TRAILER_BYTES), position);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
+import org.agrona.DirectBuffer;
 
 /**
  * Compares the outputs that a copy works out with those that the stream has, and offers the ones that the stream still lacks.
@@ -58,13 +59,12 @@ final class OutputMatcher implements Subscriber.Handler {
             throw outputsAreGone(message.seq() - 1);
         }
         lastObserved = message.seq();
-        if (!observed.isEmpty() || !computed.startsWith(message.topic(), message.buffer(), message.offset(), message.length())) {
-            long entry = observed.add(message.topic(), message.position(), message.length());
-        message.buffer()
-                .getBytes(message.offset(), observed.buffer.byteArray(), observed.offset(entry), message.length());
-        } else {
+        DirectBuffer bytes = message.buffer();
+        if (observed.isEmpty() && computed.startsWith(message.topic(), bytes, message.offset(), message.length())) {
             computed.removeFirst();
             matched++;
+        } else {
+            observed.add(message.topic(), message.position(), bytes, message.offset(), message.length(), 0);
         }
     }
 
@@ -77,7 +77,8 @@ final class OutputMatcher implements Subscriber.Handler {
     void match(long handledEnd, long historyStart) {
         for (; !observed.isEmpty(); matched++) {
             long first = observed.head();
-            if (computed.startsWith(observed.topic(first), observed.buffer, observed.offset(first), observed.length(first))) {
+            if (computed.startsWith(
+                    observed.topic(first), observed.buffer, observed.offset(first), observed.length(first))) {
                 computed.removeFirst();
             } else {
                 long input = Output.inputPositionIn(observed.trailer(first));

@@ -39,15 +39,16 @@ final class OutputQueue {
         return tail;
     }
 
-    /** Returns the new entry, whose bytes the caller then writes at its {@link #offset}. */
-    long add(long topic, long position, int length) {
+    /** Returns the new entry, which has those bytes and then room for so many more. */
+    long add(long topic, long position, DirectBuffer bytes, int at, int length, int moreBytes) {
         if (head - base > tail - head) {
             System.arraycopy(buffer.byteArray(), index(head), buffer.byteArray(), 0, (int) (tail - head));
             base = head;
         }
         long entry = tail;
-        buffer.checkLimit(offset(entry) + BitUtil.align(length, Long.BYTES));
-        buffer.putInt(index(entry) + LENGTH, length);
+        buffer.checkLimit(offset(entry) + BitUtil.align(length + moreBytes, Long.BYTES));
+        bytes.getBytes(at, buffer.byteArray(), offset(entry), length);
+        buffer.putInt(index(entry) + LENGTH, length + moreBytes);
         buffer.putLong(index(entry) + TOPIC, topic);
         buffer.putLong(index(entry) + POSITION, position);
         tail = next(entry);

@@ -12,7 +12,6 @@ import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,13 +70,11 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final OutputMatcher matcher;
     private final InputDispatcher dispatcher;
     private final Network network;
-    private final ReaderSockets inputSockets;
-    private final ReaderSockets outputSockets;
+    private final CopyReader inputReader;
+    private final CopyReader outputReader;
     private final Subscriber inputs;
     private final Subscriber outputs;
     private final EarlierOutputs earlierOutputs;
-    private final LossWatch inputLosses = new LossWatch();
-    private final LossWatch outputLosses = new LossWatch();
 
     private volatile boolean isPromoted;
     private final AtomicLong matchedOutputs = new AtomicLong();
@@ -132,12 +129,12 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         position.set(start.input().position());
         this.startTimeNs = start.timeNs();
         this.network = setup.inputs.host.networks().get();
-        this.inputSockets = new ReaderSockets(network, setup.inputs.host.clock());
-        this.outputSockets = new ReaderSockets(network, setup.inputs.host.clock());
         try {
-            this.inputs = subscribe(
-                    setup.inputs, inputSockets, start.input(), service.inputs().withEvents());
-            this.outputs = subscribe(setup.outputs, outputSockets, start.output(), Filter.client(setup.client));
+            this.inputReader = new CopyReader(
+                    setup.inputs, network, start.input(), service.inputs().withEvents());
+            this.outputReader = new CopyReader(setup.outputs, network, start.output(), Filter.client(setup.client));
+            this.inputs = inputReader.subscriber;
+            this.outputs = outputReader.subscriber;
             this.earlierOutputs = new EarlierOutputs(setup, network, matcher);
         } catch (RuntimeException e) {
             network.close();
@@ -203,15 +200,13 @@ public final class ServiceCopy implements Worker, AutoCloseable {
                 && (matcher.computed.isEmpty() || setup.inputs.host.clock().nanoTime() >= restUntilNs)) {
             restUntilNs = Long.MIN_VALUE;
         }
-        inputSockets.onCycle(wantsInputs());
         // Offering comes before reading the outputs, which would only delay a new one.
-        int work = wantsInputs() ? pollInputs() : 0;
+        int work = wantsInputs() ? pollInputs() : inputReader.pause();
         long handledEnd = handledEnd();
         matcher.match(handledEnd, inputs.historyStart());
-        boolean precedesLoss = inputLosses.hasSeenLoss(inputs) || outputLosses.hasSeenLoss(outputs);
+        boolean precedesLoss = inputReader.hasSeenLoss() || outputReader.hasSeenLoss();
         work += isPromoted ? publish(precedesLoss) : 0;
-        outputSockets.onCycle(wantsOutputs());
-        work += wantsOutputs() ? poll(outputs, matcher) : 0;
+        work += wantsOutputs() ? outputReader.poll(matcher) : outputReader.pause();
         work += earlierOutputs.poll(outputs);
         Subscriber reader = wantsOutputs() && outputs.lacksSource() ? outputs : inputs;
         if (cannotRead.needsAlert(reader.lacksSource())) {
@@ -277,7 +272,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private int pollInputs() {
         dispatcher.beginPoll();
         try {
-            return poll(inputs, dispatcher);
+            return inputReader.poll(dispatcher);
         } catch (InputDispatcher.Pause _) {
             if (isPromoted && dispatcher.pollNs() >= SLOW_HANDLER_NS) {
                 restUntilNs = setup.inputs.host.clock().nanoTime() + SLOW_HANDLER_NS;
@@ -395,20 +390,5 @@ public final class ServiceCopy implements Worker, AutoCloseable {
                             + "); check that folder, and that load reads what save writes.",
                     e);
         }
-    }
-
-    private static Subscriber subscribe(
-            Access access, ReaderSockets sockets, SnapshotFolder.Place place, Filter filter) {
-        Subscriber subscriber = access.subscribe(sockets.network, place.from(), filter);
-        subscriber.keepToStream(place.streamId());
-        return subscriber;
-    }
-
-    private static int poll(Subscriber subscriber, Subscriber.Handler handler) {
-        int work = subscriber.poll(handler);
-        if (work == 0 && !subscriber.hasSource() && subscriber.rejection().orElse(null) == Rejection.REVOKED) {
-            throw new KestrelException("A node turned this service away, as " + Rejection.REVOKED.advice() + ".");
-        }
-        return work;
     }
 }

@@ -302,14 +302,11 @@ final class SnapshotFolder {
     }
 
     private void prune(int version) throws IOException {
-        for (Path old :
-                newestFirst(suffix(version)).stream().skip(KEPT_OF_EACH_VERSION).toList()) {
-            Files.deleteIfExists(old);
-        }
-        for (Path old : newestFirst(suffix(version) + BOOKMARK).stream()
-                .skip(KEPT_OF_EACH_VERSION)
-                .toList()) {
-            Files.deleteIfExists(old);
+        for (String kind : List.of(suffix(version), suffix(version) + BOOKMARK)) {
+            for (Path old :
+                    newestFirst(kind).stream().skip(KEPT_OF_EACH_VERSION).toList()) {
+                Files.deleteIfExists(old);
+            }
         }
         for (Path draft : newestFirst(".draft")) {
             if (draft.toFile().lastModified() < Instant.now().minus(ABANDONED).toEpochMilli()) {
