@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -38,7 +37,6 @@ final class RequestTracker {
 
     private final Ring ring;
     private final Host host;
-    private final NanoClock tick;
     private final Grant grant;
     private final long timeoutNs;
     /** Those that are to ask for their client IDs, keep messages or hold outcomes, and those that have just ended. */
@@ -51,10 +49,6 @@ final class RequestTracker {
     private final UnsafeBuffer view = new UnsafeBuffer();
 
     private long looksUpUntilNs = Long.MIN_VALUE;
-    /** The offers between two polls share one reading of the clock, for as long as the coarse clock stands still. */
-    private long addedNs = Long.MIN_VALUE;
-
-    private long addedTick;
 
     /** The time of the last poll, which the connection sets. */
     long nowNs;
@@ -62,7 +56,6 @@ final class RequestTracker {
     RequestTracker(Host host, Grant grant, Connection.Options options, int maxPayloadBytes) {
         this.credit = new Credit(maxPayloadBytes);
         this.host = host;
-        this.tick = host.ticks().get();
         this.grant = grant;
         this.timeoutNs = Math.min(options.timeoutNs(), Long.MAX_VALUE / 4);
         this.ring = new Ring(host.memory().allocate(options.outboxBytes()));
@@ -266,10 +259,7 @@ final class RequestTracker {
             DirectBuffer bytes,
             int offset,
             int length) {
-        if (addedNs <= nowNs || addedTick != tick.nanoTime()) {
-            addedTick = tick.nanoTime();
-            addedNs = host.clock().nanoTime();
-        }
+        long addedNs = host.clock().nanoTime();
         int payloadBytes = Topic.bytes(topic) + length;
         boolean isUnpaid = (flags & Outbox.SKIPPED) != 0;
         if (isUnpaid) {
