@@ -71,3 +71,32 @@ Two small changes were tried, and reverted, as neither left the range of the run
 A run of 40 s had 35,644 outputs taken early and 10,128 from the log, each once. `ServiceRestoreIT` covers a loss in the inputs' cluster alone.
 
 Four checks were removed together, to see that tests miss them: the bookmark's checksum, the wait before a copy begins, the comparison of histories, and the wait at a gap. The test that is meant for each failed.
+
+## Two results for an order: cheaper steps, and a second thread
+
+The aim is 2M orders and 4M results a second on tmpfs. A profile of the copy's thread was flat: 41% for the inputs, 36% for the twin, and 22% for reading and comparing the outputs. No one step took a tenth.
+Single runs on a busy host differed more than the changes did, so each change's own gain is given as a share of that profile.
+
+| change | share of the thread, before and after | |
+|---|---|---|
+| "Compare a logged output where it lies, if the copy has worked it out" | `match` 4.4%, and then too small to list; the comparison itself remains | kept |
+| "Hand early outputs over in runs of 8 KiB" | the hand-over 11.7%, 8.5% | kept |
+| "Leave earlier inputs' topics in the map that marks a topic's last output" | the removals 3.1%, 0; marking as a whole hardly moved | kept |
+| "Read the clock once for a burst of offers" | 5.3%, 0 | reverted, as it changes every publisher's deadlines for so little |
+
+The verdict is from `kestrel bench --service-copies 1 --results-each 2 --subscribers 0 --sockets 4 --warmup 10s --seconds 4`, on tmpfs on a quiet 32-core virtual machine.
+A copy that is L behind at second 12 has handled 12 / (12 + L) of the rate, which gives the last column. No result was lost or wrong.
+
+| build | orders offered | the early result's p50, in three runs | orders a second |
+|---|--:|---|--:|
+| before | 1.5M | 11.9, 4.0, 3.6 s | 0.75 to 1.15M |
+| all four changes | 1.5M | 4.6, 2.2, 3.2 s | 1.09 to 1.27M |
+| | 2M | 8.4, 5.8, 7.2 s | 1.18 to 1.35M |
+| those, and "Try a thread of its own for a copy's twin" | 2M | 1.4, 1.0, **0.023** s | 1.79 to 2.0M |
+
+**The second thread is the way, and the small changes are worth about a tenth.** In the trial, the copy hands a run of outputs to the twin's thread through a mailbox of one slot. The cluster sequenced close to 6M a second meanwhile, with an acknowledgment's p99 of 0.8 to 2.1 ms.
+It was reverted because it adds 58 lines to the core and is unfinished: the simulator needs the twin on the copy's own thread, an alert reads the connection from the wrong thread, and its cost at light load was not measured.
+Even so, two runs of three stayed behind. A copy that has fallen out of memory reads its inputs from a sweep, and in one profile both threads then had idle time; that was not traced.
+
+Two other ways were rejected on paper. Taking the outputs from the pass over the inputs saves work only while the copy is level, so one that fell behind would never recover.
+Counting the twin's acknowledgments as matches would leave a copy blind to what another copy has logged first.

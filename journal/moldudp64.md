@@ -25,3 +25,21 @@ Nassau's client decides much of this, so its source was read first.
 A table of each receiver's last request could tell one that lost part of a rewind from one that is merely slow. It was not built: it needs a timeout, and a crowd on a busy host would exceed any.
 
 One thread sends and answers, so the ring needs no lock. A second reads what the ring lacks from the stream, since a relay that restarts has an empty ring, and a stock receiver starts by asking for message 1.
+
+## Figures
+
+[The reference](../docs/internals/feeds.md#speed) has those of a quiet machine. The following are single runs on 16 cores of a busy one.
+
+| case | result |
+|---|---|
+| 2M a second of 120 bytes | The line's thread took 68% of a core. |
+| 2M of 40 to 200 bytes, and a receiver that sleeps | 1.2 and 1.4 s behind, in two runs. |
+| the same, and a receiver that spins | 95% of a core, and a p50 of 5.4 ms. On loopback the sender had been paying to wake the receiver. |
+| the same, with `mtu=9000` | 55% of a core, and a p50 of 1.1 ms. |
+| 500k of 40 to 200 bytes, and one receiver that loses a packet | Mended in 1 to 3.2 ms, by rewinds of about 33 packets. |
+| message 1 onwards, by requests alone | 114k messages a second for a Python script, and the slowest reply took 142 ms. |
+
+Equal sizes hid the limit at first: a run of equal packets crosses the kernel as one, and unequal ones cost about 4 µs each. MoldUDP64 allows no padding, and a second sending thread would reorder.
+A packet that 2,000 receivers lose was tried only at 200 messages a second, since one thread makes all 2,000 copies on loopback. Loss at 2M a second was not tried.
+
+tshark first called many packets malformed. It had captured runs on loopback before the kernel cut them up. With `gso_max_segs 1` it decoded all 9,906 packets, heartbeats, requests and replies, with no error. No End of Session was captured.
