@@ -72,7 +72,7 @@ when a message was due. All of it shared 16 cores of an AMD EPYC, of which 1.5 w
 | 2M | 61, 68, 63, 66 | 58, 78, 76, 83 | 108, 127, 108, 124 | 106, 158, 300, 324 |
 | 2M, C alone, five minutes later | | 59, 75, 59, 51, 59 | | 100, 136, 104, 89, 96 |
 
-- **Up to 100k a second, C adds at most 2 µs to an acknowledgment and 6 to a delivery.** The floor is a cache line's trip between cores for each ring, about 0.3 µs in all.
+- **Up to 100k a second, C adds at most 2 µs to an acknowledgment and 6 to a delivery.** The floor is a cache line's trip between cores for each ring, which we put at 0.3 µs in all and did not measure.
 - **At 2M the aim of 10 µs was met in one pair of four.** C's own runs differ by more than that. In the five later ones, the relay's two threads slept under 60 times a second, and waited for a core for up to 6% of the time.
   The likely cause is the crowded host, but that was not shown.
 - **Unlimited, one C thread publishes and reads 4.1, 5.2, 5.2, 5.2 and 5.4M a second each way;** Java's one run reached 5.4M. The C thread then spends 61% of its time reading the clock, three times for each message, and 17% copying.
