@@ -57,7 +57,7 @@ allocate a ring each time. An inquiry costs three datagrams.
 | One connection for all of a program's gateways. | It would be cheaper for hundreds, but the aim is isolation, and a host has few. A relay therefore holds only 100 sessions by default. |
 | The Java client's own timeout. | Each message that times out is copied to the heap, up to 8 MiB for a gateway, so an outage could end the relay. The connection's timeout is a day instead. The price is that `UplinkLimit`, which goes by that timeout, never acts. |
 
-The public client lacked little: a resume, the holder and a silent close in the polling API, a key from text, and an entry's bookmark and age without an allocation. That is about 80 lines in `core`.
+The public client lacked little: a resume, the holder and a silent close in the polling API, a key from text, and an entry's bookmark and age without an allocation. That is 70 lines in `core`.
 `Subscriber.lagNs` would not do for the age: in a handler it speaks of the *next* entry, and is 0 for the last.
 
 ## Measurements
