@@ -3,7 +3,6 @@ package io.kestrel.client;
 import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.Filter;
-import io.kestrel.log.FilterTable;
 import io.kestrel.log.From;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -82,6 +81,9 @@ final class GroupReader implements Subscriber.Handler {
     private boolean wasLive;
     private long seenTick;
     private boolean hasTicked;
+    /** The tick has changed since the age of a message was last checked. */
+    private boolean mayBeStale;
+
     private int ticks;
     private long lagAtTickNs;
     private long passedAtTick;
@@ -211,19 +213,13 @@ final class GroupReader implements Subscriber.Handler {
         message.decode();
         reach(message.position());
         if (slots.count > slots.ofBlocks.length) {
-            LastEntry entry = subscriber.cursor.lastEntry;
-            long end = message.nextPosition();
-            long batch = entry.batchPosition();
-            long checksum = entry.checksum();
             boolean _ = checkTick();
             attendToFlagged();
-            for (int slot : slots.unfiltered) {
-                deliver(slot, message, end, batch, checksum);
+            if (slots.unfiltered.length > 0) {
+                deliver(message, slots.unfiltered, slots.unfiltered.length);
             }
-            FilterTable table = slots.table;
-            for (int i = 0, count = table.match(message.client(), message.topic()); i < count; i++) {
-                deliver(table.matched(i), message, end, batch, checksum);
-            }
+            int count = slots.table.match(message.client(), message.topic());
+            deliver(message, slots.table.matches(), count);
             endSliceIfDue();
         }
     }
@@ -266,23 +262,33 @@ final class GroupReader implements Subscriber.Handler {
         members().forEach(this::matchSource);
     }
 
-    private void deliver(int slot, Message message, long end, long batch, long checksum) {
-        if (hasTicked) {
-            requireFresh(subscriber.cursor.backlog, subscriber.cursor.lastEntry.batchOffset());
-        }
-        GroupMember.Handler handler = slots.handlers[slot];
-        if (handler != null) {
-            long[] marks = slots.marks;
-            Mark.set(marks, slot * Mark.WORDS, end, batch, checksum);
-            turns.begin(marks, slot * Mark.WORDS);
-            try {
-                handler.onMessage(message);
-            } catch (RuntimeException | Error e) {
-                endFailedTurn(slots.members[slot], e);
+    /** A host may make hundreds of millions of these calls a second, so the loop holds all that is usual, and the compiler can inline the handler in it. */
+    private void deliver(Message message, int[] to, int count) {
+        LastEntry entry = subscriber.cursor.lastEntry;
+        long end = message.nextPosition();
+        long batch = entry.batchPosition();
+        long checksum = entry.checksum();
+        GroupMember.Handler[] handlers = slots.handlers;
+        long[] marks = slots.marks;
+        for (int i = 0; i < count; i++) {
+            if (mayBeStale) {
+                mayBeStale = false;
+                requireFresh(subscriber.cursor.backlog, entry.batchOffset());
             }
-            turns.end();
-            if (hasFlagged || tick.nanoTime() != seenTick) {
-                endTurn(slots.members[slot]);
+            int slot = to[i];
+            GroupMember.Handler handler = handlers[slot];
+            if (handler != null) {
+                Mark.set(marks, slot * Mark.WORDS, end, batch, checksum);
+                turns.begin(marks, slot * Mark.WORDS);
+                try {
+                    handler.onMessage(message);
+                } catch (RuntimeException | Error e) {
+                    endFailedTurn(slots.members[slot], e);
+                }
+                turns.end();
+                if (hasFlagged || tick.nanoTime() != seenTick) {
+                    endTurn(slots.members[slot]);
+                }
             }
         }
     }
@@ -458,6 +464,7 @@ final class GroupReader implements Subscriber.Handler {
         }
         seenTick = presentTick;
         hasTicked = true;
+        mayBeStale = true;
         return true;
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
-import java.util.concurrent.atomic.AtomicLong;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
 /**
  * Numbers the calls of a group's handlers, and lets another thread act on the group while one is under way. The group's thread is then in the user's code,
@@ -10,7 +11,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Turns {
     static final long NONE = 0;
 
-    private final AtomicLong current = new AtomicLong();
+    private static final VarHandle CURRENT = findCurrent();
+
+    private volatile long current;
     private long count;
     private volatile boolean isWanted;
 
@@ -22,13 +25,13 @@ final class Turns {
     void begin(long[] marks, int at) {
         long turn = ++count;
         Mark.setTurn(marks, at, turn);
-        current.setRelease(turn);
+        CURRENT.setRelease(this, turn);
     }
 
     void end() {
         // HotSpot's compilers keep an opaque store ahead of the read. The processor may not, which the fence makes up
         // for.
-        current.setOpaque(NONE);
+        CURRENT.setOpaque(this, NONE);
         if (isWanted) {
             awaitOtherThread();
         }
@@ -36,7 +39,7 @@ final class Turns {
 
     /** For any thread: the number of the call that is under way, or {@link #NONE}. */
     long current() {
-        return current.get();
+        return current;
     }
 
     /**
@@ -48,7 +51,7 @@ final class Turns {
         isWanted = true;
         try {
             fence.run();
-            if (turn != NONE && current.get() == turn) {
+            if (turn != NONE && current == turn) {
                 action.run();
             }
         } finally {
@@ -57,4 +60,12 @@ final class Turns {
     }
 
     private synchronized void awaitOtherThread() {}
+
+    private static VarHandle findCurrent() {
+        try {
+            return MethodHandles.lookup().findVarHandle(Turns.class, "current", long.class);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("Turns has lost a field.", e);
+        }
+    }
 }

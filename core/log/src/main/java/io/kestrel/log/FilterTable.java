@@ -80,6 +80,11 @@ public final class FilterTable {
         return count;
     }
 
+    /** Starts with the readers that {@link #match} has counted. The caller must not change it. */
+    public int[] matches() {
+        return matches;
+    }
+
     /** One of the readers that {@link #match} has counted. */
     public int matched(int index) {
         return matches[index];
