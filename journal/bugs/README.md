@@ -543,3 +543,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-884: a store that had just been added counted as down](other-884-a-claimed-store-counted-as-down.md)
 - [hang-886: one key's filters took all the room](hang-886-one-keys-filters-took-all-the-room.md)
 - [hang-887: a sweep put off the news of an expiry](hang-887-a-sweep-put-off-the-news-of-an-expiry.md)
+- [other-888: a starved reader was told nothing](other-888-a-starved-reader-was-told-nothing.md)

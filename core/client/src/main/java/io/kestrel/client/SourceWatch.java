@@ -3,7 +3,7 @@ package io.kestrel.client;
 import io.kestrel.client.status.StatusClient;
 import java.io.UncheckedIOException;
 
-/** Tells a {@link Subscriber}'s handler when it has no current source that has its place, as that would otherwise look like a quiet stream. */
+/** Tells a {@link Subscriber}'s handler when it has no current source that supplies its place, as that would otherwise look like a quiet stream. */
 final class SourceWatch implements AutoCloseable {
     static final String UNSUPPLIED = "The nodes that answer cannot supply this part of the stream, which may be only on"
             + " a member that is down, or in a cold store that is out of reach; check `kestrel status`.";
@@ -56,7 +56,7 @@ final class SourceWatch implements AutoCloseable {
      */
     void poll(Subscriber.Handler handler, boolean isLocated, long nowNs) {
         boolean hasAdvanced = cursor.offset() != offset && cursor.offset() > repeatedEnd;
-        boolean isServed = hasAdvanced || (sources.isCurrent(nowNs) && !sources.isUnsupplied());
+        boolean isServed = hasAdvanced || (sources.isCurrent(nowNs) && !sources.isUnsupplied() && !sources.isOwedBytes());
         waitedNs = isServed ? 0 : waitedNs + Math.min(nowNs - lookedNs, limitNs / STEPS_PER_LIMIT);
         offset = cursor.offset();
         lookedNs = nowNs;

@@ -55,7 +55,8 @@ public final class Subscriber implements AutoCloseable {
         default void onCaughtUp(long position) {}
 
         /**
-         * For {@code behind_after}, nothing has come, and no source has both been in touch with a leader and had this subscriber's place.
+         * For {@code behind_after}, nothing has come, and no source has both been in touch with a leader and had this subscriber's place,
+         * or a live subscriber's source speaks of more than arrives.
          * The subscriber keeps trying, and {@link Subscriber#whyNoSource} has the reason. The position means nothing until it {@linkplain Subscriber#isLocated is located}.
          */
         default void onSourceLost(long position) {}
@@ -372,7 +373,9 @@ public final class Subscriber implements AutoCloseable {
                 .or(this::versionMismatch)
                 .or(this::whyNoSharedMemory)
                 .or(this::whyUnsupplied)
-                .orElse("Waiting for a source: none that is in touch with a leader answers; check `kestrel status`.");
+                .orElse(sources.isOwedBytes() && sources.isCurrent(clock.nanoTime())
+                        ? "Waiting for a source: one answers, but its messages do not arrive; check its load, and the path's MTU."
+                        : "Waiting for a source: none that is in touch with a leader answers; check `kestrel status`.");
     }
 
     /** How long the owner may sleep in {@link Network#await}. Nothing wakes a reader of shared memory, so it naps. */

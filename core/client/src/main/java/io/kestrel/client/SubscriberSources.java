@@ -179,6 +179,11 @@ final class SubscriberSources implements AutoCloseable {
         return local.terms() == null && upstream != null && upstream.diagnosis().isUnsupplied();
     }
 
+    /** Whether a live reader's source has spoken of more than has arrived. A replay may rightly wait long for its bytes. */
+    boolean isOwedBytes() {
+        return cursor.isLive() && local.terms() == null && upstream != null && upstream.commit() > chain.position();
+    }
+
     /** Whether it may use only the nodes that it has named. */
     boolean isTiedToNodes() {
         return !feeds.mayUseAnyNode() && !feeds.wantsRelay();

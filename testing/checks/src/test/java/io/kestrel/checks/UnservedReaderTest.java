@@ -104,6 +104,33 @@ class UnservedReaderTest implements Subscriber.Handler {
     }
 
     @Test
+    void liveReaderThatHearsOfMessagesButGetsNoneIsTold() {
+        Rig own = new Rig();
+        Sender sender = new Sender(own, own.fabric.addMachine(), 1).awaitOpen().publish(1);
+        try (Subscription reader = PlainClient.subscribe(
+                own.outside.start("reader").host(), own.cluster, own.key(Grant.Role.SUBSCRIBE, 0), From.START)) {
+            LongSupplier nextSeq =
+                    () -> reader.next(Duration.ZERO).map(Delivery::seq).orElse(0L);
+            own.await("it has begun", () -> nextSeq.getAsLong() == 1);
+            long levelNs = own.world.nowNs() + SECOND;
+            own.await("it is level", () -> nextSeq.getAsLong() == 0 && own.world.nowNs() > levelNs);
+            assertThat(reader.isBehind()).isFalse();
+            own.hosts.forEach(node -> own.fabric.narrow(node, own.outside, 220));
+            sender.publish(500);
+
+            long toldByNs = own.world.nowNs() + own.cluster.settings().behindAfterNs() + 200 * MS;
+            own.await("three seconds have passed", () -> {
+                assertThat(nextSeq.getAsLong()).isLessThan(501);
+                assertThat(reader.isBehind() || own.world.nowNs() < toldByNs).isTrue();
+                return own.world.nowNs() > toldByNs + 3 * SECOND;
+            });
+            own.hosts.forEach(node -> own.fabric.narrow(node, own.outside, Integer.MAX_VALUE));
+            own.await("it is level again", () -> nextSeq.getAsLong() == 0 && !reader.isBehind());
+            assertThat(reader.lastNumber()).isEqualTo(501);
+        }
+    }
+
+    @Test
     void replayThatFindsASourceAgainStaysBehindUntilItIsLevel() {
         Rig own = new Rig();
         new Sender(own, own.outside, 1).awaitOpen().publish(500);
