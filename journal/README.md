@@ -297,6 +297,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Suspects: clients and readers](suspects-clients.md)
 - [Suspects: serving, and tests that were eased](suspects-serve.md)
 - [Eased tests, and what became of each](eased-tests.md)
+- [The soak](the-soak.md)
 - [A saved position that can be checked](bookmarks.md)
 - [A notice of falling behind is never late, and may be early](never-late.md)
 - [An independent check of the new rules of 0.3.0](check-of-the-rules-of-0.3.0.md)

@@ -56,7 +56,8 @@ final class SourceWatch implements AutoCloseable {
      */
     void poll(Subscriber.Handler handler, boolean isLocated, long nowNs) {
         boolean hasAdvanced = cursor.offset() != offset && cursor.offset() > repeatedEnd;
-        boolean isServed = hasAdvanced || (sources.isCurrent(nowNs) && !sources.isUnsupplied() && !sources.isOwedBytes());
+        boolean isServed =
+                hasAdvanced || (sources.isCurrent(nowNs) && !sources.isUnsupplied() && !sources.isOwedBytes());
         waitedNs = isServed ? 0 : waitedNs + Math.min(nowNs - lookedNs, limitNs / STEPS_PER_LIMIT);
         offset = cursor.offset();
         lookedNs = nowNs;

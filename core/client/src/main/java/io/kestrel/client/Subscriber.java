@@ -373,9 +373,10 @@ public final class Subscriber implements AutoCloseable {
                 .or(this::versionMismatch)
                 .or(this::whyNoSharedMemory)
                 .or(this::whyUnsupplied)
-                .orElse(sources.isOwedBytes() && sources.isCurrent(clock.nanoTime())
-                        ? "Waiting for a source: one answers, but its messages do not arrive; check its load, and the path's MTU."
-                        : "Waiting for a source: none that is in touch with a leader answers; check `kestrel status`.");
+                .orElse(
+                        sources.isOwedBytes() && sources.isCurrent(clock.nanoTime())
+                                ? "Waiting for a source: one answers, but its messages do not arrive; check its load, and the path's MTU."
+                                : "Waiting for a source: none that is in touch with a leader answers; check `kestrel status`.");
     }
 
     /** How long the owner may sleep in {@link Network#await}. Nothing wakes a reader of shared memory, so it naps. */

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -27,7 +28,9 @@ public final class Audience {
     private final CompletableFuture<Long> end = new CompletableFuture<>();
     private final List<CompletableFuture<Void>> threads = new ArrayList<>();
     /** Those that follow the run and may read from any node, so that no minority can keep them waiting. */
-    private final List<CompletableFuture<Reader>> free = new ArrayList<>();
+    private final List<AtomicReference<Reader>> free = new ArrayList<>();
+
+    private final long beganWallNs = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
 
     public Audience(Venue venue, long seed, long patienceNs) {
         this.venue = venue;
@@ -52,7 +55,7 @@ public final class Audience {
     /** Whether the message at that position has reached each subscriber that follows the run on any node. */
     public boolean hasReached(long position) {
         return free.stream()
-                .map(reader -> reader.isDone() ? reader.join().latest() : null)
+                .map(reader -> reader.get() == null ? null : reader.get().latest())
                 .allMatch(latest -> latest != null && latest.position() >= position);
     }
 
@@ -113,16 +116,22 @@ public final class Audience {
         threads.forEach(CompletableFuture::join);
     }
 
-    private CompletableFuture<Reader> follow(From from, Via via, List<Long> feeds) {
-        CompletableFuture<Reader> started = new CompletableFuture<>();
+    /** A cluster that is older than the run may expire its oldest messages under a reader, which then starts again. */
+    private AtomicReference<Reader> follow(From from, Via via, List<Long> feeds) {
+        AtomicReference<Reader> current = new AtomicReference<>();
         threads.add(venue.start("follower", (network, diary) -> {
-            try (Reader reader = new Reader(venue, network, diary, from, via, feeds)) {
-                started.complete(reader);
-                reader.readWhile(() -> !end.isDone());
-                reader.readTo(end.join(), patienceNs);
+            while (true) {
+                try (Reader reader = new Reader(venue, network, diary, from, via, feeds)) {
+                    current.set(reader);
+                    reader.readWhile(() -> !end.isDone());
+                    if (from.kind() != From.Kind.START || !reader.expiredBefore(beganWallNs)) {
+                        reader.readTo(end.join(), patienceNs);
+                        return;
+                    }
+                }
             }
         }));
-        return started;
+        return current;
     }
 
     private void visit(Network network, Diary diary, RandomGenerator random) {

@@ -6,6 +6,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
+import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.log.From;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Network;
@@ -21,6 +22,7 @@ final class Reader implements Subscriber.Handler, AutoCloseable {
     private final Diary diary;
     private final Subscriber subscriber;
     private boolean located;
+    private boolean hasExpired;
     private long owed;
     private String error = "";
     private long deliveries;
@@ -63,7 +65,13 @@ final class Reader implements Subscriber.Handler, AutoCloseable {
             }
         } catch (KestrelException e) {
             error = e.getMessage();
+            hasExpired = e instanceof ExpiredException;
         }
+    }
+
+    /** Whether its place has expired while it read messages from before that time. */
+    boolean expiredBefore(long wallNs) {
+        return hasExpired && latest != null && latest.timeNs() < wallNs;
     }
 
     /** Reads up to a position that it is owed, and gives up only when it has stood still for that long. */
