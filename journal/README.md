@@ -54,6 +54,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [A second receiver for a follower](a-second-receiver.md)
 - [Heartbeats, the thin link, and who counts a majority](heartbeats-and-membership.md)
 - [A node that returns at peak](returning-at-peak.md)
+- [Losing a zone](losing-a-zone.md)
 - [A fresh copy races the recycling](copying-against-recycling.md)
 
 ## Trusting a disk
