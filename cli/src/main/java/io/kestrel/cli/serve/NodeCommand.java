@@ -236,9 +236,10 @@ public final class NodeCommand implements Runnable {
         CompletableFuture<Void> stop = Termination.interceptInServer();
         boolean spins = cluster.settings().spinNs() > 0;
         // A node that returns is missed, and falls further behind with each moment, so it rehearses once it is level.
-        boolean rehearsesFirst = spins && isFreshlyFormatted();
+        boolean expectsLoad = RehearsalCue.expectsLoad(cluster.settings());
+        boolean rehearsesFirst = expectsLoad && isFreshlyFormatted();
         boolean rehearsesLater =
-                !rehearsesFirst && (spins || Runtime.getRuntime().availableProcessors() >= MIN_CORES_TO_REHEARSE);
+                !rehearsesFirst && (expectsLoad || Runtime.getRuntime().availableProcessors() >= MIN_CORES_TO_REHEARSE);
         // The folder is locked first, so that the lifelines' threads hold the lock too. One of them may be a killed
         // process's last thread, which alone waits for a polled write that is under way.
         try (FolderDisk disk =

@@ -17,13 +17,21 @@ final class RehearsalCue {
 
     private static final int TURNS = 3;
 
+    /** The default from 15 cores. */
+    private static final int LANES_FOR_THE_PEAK = 3;
+
     private final Settings settings;
     private int busyLooksLeft;
     private long commit = Long.MAX_VALUE;
 
     RehearsalCue(Settings settings, int id) {
         this.settings = settings;
-        this.busyLooksLeft = settings.spinNs() > 0 ? 0 : BUSY_LOOKS + id % TURNS * LOOKS_PER_TURN;
+        this.busyLooksLeft = expectsLoad(settings) ? 0 : BUSY_LOOKS + id % TURNS * LOOKS_PER_TURN;
+    }
+
+    /** Such a node does not wait for a busy stream, since rehearsing under it takes cores just when a cold cluster is shortest of them. */
+    static boolean expectsLoad(Settings settings) {
+        return settings.spinNs() > 0 || settings.lanes() >= LANES_FOR_THE_PEAK;
     }
 
     /** Takes one look, and is called once a second. A leader that carries a busy stream is warm by itself. */
