@@ -54,7 +54,8 @@ The crowd ran on 32 cores, with 2,500 subscribers, 400 sockets, a stall of one s
 
 So what is left there is the generator's. The worst run before also had the most cores withheld, so it overstates the gain. A stalled subscriber was not seen to slow a publisher, except by taking cores as it caught up.
 
-slow-5 went too: an overloaded disk now spends at least 90% of its time on the log on all 16 seeds, where five fell short. We did not find out which change did that.
+**We closed slow-5 by mistake.** Its test passed on all 16 seeds, where five had fallen short. An independent reader ran 40, and six fell short, so it is open again, and its test has 40.
+That reader also found that a session which took a closed one's slot never got a wide window while it had a backlog. It now inherits the slot's loan, and a loan that cannot be taken back is passed over.
 
 ## Designs
 

@@ -93,6 +93,11 @@ Even at that rate from its first byte, the aim needs a start of 0.9 s. On disk i
 
 These disks recycled their files, and so never slowed. That is why the earlier build recovers too.
 
+## A first election of 13 s
+
+One `chaos` run, on 16 cores at a load over 100, elected its first leader after 13 s, in epoch 5. The same seed at a load of 50 took 3.6 s, and three epochs. That election needs every node, and the time includes building each of them with cold code.
+Five epochs' backoff adds up to about 16 timeouts, so it cannot explain the 13 s. No more was traced.
+
 ## Nodes of four cores
 
 The peak ran on tmpfs with default settings, so with a timeout of 100 ms, and had a fault about every 5 s: pauses of the leader, a follower and the majority, a kill and a restart, and both one-way cuts. In two runs no message timed out.

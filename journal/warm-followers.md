@@ -44,3 +44,22 @@ Rehearsing first would cost every small cluster, trials included, five seconds o
 a second was 23 to 66 ms while the followers rehearsed, and 26 to 64 in the same seconds of a run without, whose worst second had 204. The host was busy, so only a large cost would have shown.
 
 A leader that fails in the first seconds of a first peak still has a cold successor.
+
+## Large nodes that do not spin
+
+They followed the rule for few cores, and so rehearsed in the first seconds of the peak, which is when [the audit failed](a-backlog-on-a-busy-host.md#the-audit-at-the-peak). A node with three lanes or more is meant for load, so it now rehearses first.
+That costs its first start up to 5 s. These runs had 2M a second from 400 sockets, three lanes, and 16 cores that three endless loops also used. Cells are the longest wait in ms, in two alternating runs.
+
+| the nodes rehearse | 4 to 6 s into the load | at a pause of the leader, 6 s in |
+|---|--:|--:|
+| once the stream is busy | 1,054; 1,913 | 2,154; 2,263 |
+| first | 236; 343 | 339; 588 |
+
+## The ahead-of-time cache
+
+We trained JDK 25's cache on a node that rehearsed, which took 12 s and gave 30 MB. An idle node on 16 cores was then ready after 0.82, 0.88 and 1.30 s, against 1.05, 1.26 and 1.57 without it.
+But under ZGC that JDK links no class ahead of time, so the cache is little more than a class archive. The 0.37 s before a node has read its flags did not shrink at all. Nor does it stand in for the rehearsal: at the peak, a node that had started
+from it was ready after 4.2 s, and the next fail-over took 104 ms, in one run. A cache that was trained under other compiler flags seems to be refused, and the launcher's flags depend on the cores. It was not built.
+
+**Ready in 2 s is out of this design's reach.** A node that was down for 2 s and starts in 1.1 lacks 850 MB, and must copy 1.2 GB/s to be level 0.9 s later. The disk's scheduler grants it 620 MB/s, so that publishers keep their latency.
+With four cores of its own, on tmpfs, it was ready after 2.7 s. On a slower host that also ran the whole load, on disk, it began to copy after 3.4 s, at 600 MB/s, and was ready after 9.3 s. Publishers waited 27 ms at most meanwhile.

@@ -62,6 +62,23 @@ class BacklogTest {
         });
     }
 
+    @Test
+    void gatewayThatTakesTheSlotOfAWideOneGetsAWideWindowToo() {
+        Rig rig = rigWith(WINDOW_BYTES);
+        Key key = rig.key(Grant.Role.PUBLISH, 0, 9);
+        Flow.Socket first = new Flow.Socket(rig, key);
+        Flow ended = first.runaway(1, PAYLOAD_BYTES);
+        assertThat(bytesPerSlice(rig, ended)).isGreaterThan(4 * WINDOW_BYTES);
+        ended.stop();
+        runInSlices(rig, 10);
+        first.close();
+        rig.world.runFor(12_000 * MS);
+
+        Flow next = new Flow.Socket(rig, key).runaway(2, PAYLOAD_BYTES);
+
+        assertThat(bytesPerSlice(rig, next)).isGreaterThan(4 * WINDOW_BYTES);
+    }
+
     private static Rig rigWith(int windowBytes) {
         return new Rig(Rig.realisticSettings(Map.of(), 500 * MS).toBuilder()
                 .lanes(1)

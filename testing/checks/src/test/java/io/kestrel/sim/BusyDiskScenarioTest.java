@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.checks.KnownIssue;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.seeds.OnManySeeds;
@@ -141,8 +142,9 @@ class BusyDiskScenarioTest {
         requireReplayToOutrunTheStream(0.1);
     }
 
+    /** The share is low because of the known issue slow-5, which shows on about six seeds of 40. */
     @Test
-    @OnManySeeds(fastOn = 16)
+    @OnManySeeds(fastOn = 8, excusesDefaultSeed = true)
     void diskThatIsOfferedTwiceWhatItCanWriteSpendsNineTenthsOnTheLogDespiteReplays() {
         start(AMPLE, true);
         long bandwidth = STREAM / 2;
@@ -161,6 +163,13 @@ class BusyDiskScenarioTest {
         assertThat(readers).allMatch(reader -> reader.position() > 0);
         assertThat(stage.leader().count(Counter.DISK_LIMITED_NS) - limitedNs).isGreaterThan(2 * SECOND);
         finish();
+    }
+
+    @Test
+    @OnManySeeds(seeds = 40, fastOn = 40, expectsSlow = true)
+    @KnownIssue("slow-5")
+    void overloadedDiskSpendsNineTenthsOnTheLogOnEverySeed() {
+        diskThatIsOfferedTwiceWhatItCanWriteSpendsNineTenthsOnTheLogDespiteReplays();
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.kestrel.server.ingress;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.UdpPipe;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -19,6 +21,8 @@ final class WideWindows {
 
     /** A loan changes hands only for this many times the holder's need, so that two like sessions do not take turns. */
     private static final int NEED_TO_DISPLACE = 2;
+
+    private static final Comparator<Loan> BY_NEED = Comparator.comparingLong(Loan::needBytes);
 
     private static final class Loan {
         /** Null until the first holder. */
@@ -39,9 +43,7 @@ final class WideWindows {
     WideWindows(Memory memory, int windowBytes) {
         this.memory = memory;
         this.windowBytes = windowBytes;
-        for (int i = 0; i < loans.length; i++) {
-            loans[i] = new Loan();
-        }
+        Arrays.setAll(loans, _ -> new Loan());
     }
 
     /** The size of a wide ring where the usual window is as given. It is no larger if that is wide already. */
@@ -60,20 +62,31 @@ final class WideWindows {
     }
 
     private void lendTo(PublisherSession session, Lane lane) {
-        Loan least = loans[0];
+        Arrays.sort(loans, BY_NEED);
+        // The slot's queue may still lie in the ring of an earlier session, and with a backlog it would never leave it.
         for (Loan loan : loans) {
-            least = loan.needBytes() < least.needBytes() ? loan : least;
+            if (loan.holder != null && loan.holder.slot == session.slot) {
+                lend(loan, session, lane);
+                return;
+            }
         }
-        if (least.holder == null) {
-            least.window = new Ring(memory.allocateForSession(wideBytes(windowBytes)));
-            least.queue = new Ring(memory.allocateForSession(wideBytes(windowBytes)));
-        } else if (session.needBytes() < NEED_TO_DISPLACE * least.needBytes() || !least.holder.tryNarrow()) {
+        for (Loan loan : loans) {
+            if (loan.holder == null) {
+                loan.window = new Ring(memory.allocateForSession(wideBytes(windowBytes)));
+                loan.queue = new Ring(memory.allocateForSession(wideBytes(windowBytes)));
+            } else if (session.needBytes() < NEED_TO_DISPLACE * loan.needBytes() || !loan.holder.tryNarrow()) {
+                continue;
+            } else {
+                lane.markDirty(loan.holder);
+            }
+            lend(loan, session, lane);
             return;
-        } else {
-            lane.markDirty(least.holder);
         }
-        least.holder = session;
-        session.widen(least.window, least.queue);
+    }
+
+    private static void lend(Loan loan, PublisherSession session, Lane lane) {
+        loan.holder = session;
+        session.widen(loan.window, loan.queue);
         lane.markDirty(session);
     }
 }
