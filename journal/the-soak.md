@@ -34,3 +34,4 @@ The three more open files were not traced.
 
 **Why it ended.** Chaos called it a broken promise when a reader from the start was told that its place had expired. Its messages were 209 to 240 s old, so the cluster was right.
 Chaos's own clusters are new, and their readers never meet the oldest segment as it goes. Such a reader now starts again, but only if its last message is older than the run.
+The first mend covered only the readers that follow a run, and the next run ended in its second round, as the final replays met the same edge. Both now share the rule.

@@ -13,6 +13,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -63,9 +65,10 @@ public final class Audience {
     public CompletableFuture<Void> replay(int node, From from, long to) {
         return venue.start("replay-of-node-" + node, (network, diary) -> {
             List<Long> feed = List.of(venue.cluster.feedAddress(node));
-            try (Reader reader = new Reader(venue, network, diary, from, Via.UDP, feed)) {
-                reader.readTo(to, patienceNs);
-            }
+            readPastExpiry(
+                    from,
+                    () -> new Reader(venue, network, diary, from, Via.UDP, feed),
+                    reader -> reader.readTo(to, patienceNs));
         });
     }
 
@@ -116,22 +119,36 @@ public final class Audience {
         threads.forEach(CompletableFuture::join);
     }
 
-    /** A cluster that is older than the run may expire its oldest messages under a reader, which then starts again. */
     private AtomicReference<Reader> follow(From from, Via via, List<Long> feeds) {
         AtomicReference<Reader> current = new AtomicReference<>();
-        threads.add(venue.start("follower", (network, diary) -> {
-            while (true) {
-                try (Reader reader = new Reader(venue, network, diary, from, via, feeds)) {
-                    current.set(reader);
-                    reader.readWhile(() -> !end.isDone());
-                    if (from.kind() != From.Kind.START || !reader.expiredBefore(beganWallNs)) {
-                        reader.readTo(end.join(), patienceNs);
-                        return;
-                    }
-                }
-            }
-        }));
+        threads.add(venue.start(
+                "follower",
+                (network, diary) ->
+                        readPastExpiry(from, () -> new Reader(venue, network, diary, from, via, feeds), reader -> {
+                            current.set(reader);
+                            reader.readWhile(() -> !end.isDone());
+                            if (!mustStartAgain(from, reader)) {
+                                reader.readTo(end.join(), patienceNs);
+                            }
+                        })));
         return current;
+    }
+
+    private void readPastExpiry(From from, Supplier<Reader> readers, Consumer<Reader> reading) {
+        while (true) {
+            try (Reader reader = readers.get()) {
+                reading.accept(reader);
+                if (!mustStartAgain(from, reader)) {
+                    return;
+                }
+                reader.forgiveDebt();
+            }
+        }
+    }
+
+    /** A cluster that is older than the run may expire its oldest messages under a reader. */
+    private boolean mustStartAgain(From from, Reader reader) {
+        return from.kind() == From.Kind.START && reader.expiredBefore(beganWallNs);
     }
 
     private void visit(Network network, Diary diary, RandomGenerator random) {

@@ -74,6 +74,11 @@ final class Reader implements Subscriber.Handler, AutoCloseable {
         return hasExpired && latest != null && latest.timeNs() < wallNs;
     }
 
+    /** Another reader takes over what this one was owed. */
+    void forgiveDebt() {
+        owed = 0;
+    }
+
     /** Reads up to a position that it is owed, and gives up only when it has stood still for that long. */
     void readTo(long position, long patienceNs) {
         owed = position;
