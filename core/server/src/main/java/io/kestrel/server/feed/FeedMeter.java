@@ -10,8 +10,8 @@ final class FeedMeter {
 
     private static final long MOVING_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** At the peak, a reader of ten topics in 5,000 then fills about one turn. */
-    private static final long MAX_PACE_NS = TimeUnit.MILLISECONDS.toNanos(8);
+    /** As long as the lanes' longest. At the peak, turns come sooner, as each covers only a few strides. */
+    private static final long MAX_PACE_NS = TimeUnit.MILLISECONDS.toNanos(16);
 
     private static final double HIGH_LOAD = 1.0 / 3;
     private static final double LOW_LOAD = 1.0 / 5;
