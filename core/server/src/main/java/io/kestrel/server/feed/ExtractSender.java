@@ -123,9 +123,7 @@ final class ExtractSender {
         int entry = index.nextWanted(reader, index.entryFrom(boundary.position()));
         int keptEnd = -1;
         int countedMessages = 0;
-        int prefetchedEnd = 0;
         for (; entry >= 0 && stride + keptEnd < wantedEnd; entry = index.nextWanted(reader, entry + 1)) {
-            prefetchedEnd = entry < prefetchedEnd ? prefetchedEnd : index.prefetch(reader, entry);
             int batch = index.batchOffset(entry);
             if (batch >= keptEnd) {
                 boundary.wrap(index.bytes, batch);

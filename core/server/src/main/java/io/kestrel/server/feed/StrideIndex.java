@@ -24,8 +24,6 @@ final class StrideIndex {
     private static final int FLAG_BITS = 2;
     private static final int ENTRY_BYTES = 16;
 
-    private static final int PREFETCHED_FRAMES = 64;
-
     final UnsafeBuffer bytes;
 
     /** For the cache's choice of which index to reuse. */
@@ -34,12 +32,8 @@ final class StrideIndex {
     /** By the same count: until when the cache takes this for the front of readers that are moving on. */
     long leadsUntil;
 
-    /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
-    int prefetched;
-
     private final FilteredReaders audience;
     private final Memory memory;
-    private final int[] upcoming = new int[PREFETCHED_FRAMES];
     private final Chain chain;
     private final IntArrayList batchOffsets = new IntArrayList();
 
@@ -152,26 +146,6 @@ final class StrideIndex {
             }
         }
         return -1;
-    }
-
-    /**
-     * Touches the reader's next frames from that entry on, and returns the entry after them. They are listed first, so that no mispredicted
-     * branch lies between their loads. Those then overlap, whereas copying the frames one by one would wait for memory each time.
-     */
-    int prefetch(int reader, int from) {
-        int count = 0;
-        int entry = from;
-        for (; entry >= 0 && count < upcoming.length; entry = nextWanted(reader, entry + 1)) {
-            upcoming[count++] = entry;
-        }
-        int sum = 0;
-        for (int i = 0; i < count; i++) {
-            int start = frameOffset(upcoming[i]);
-            int last = frameEnd(upcoming[i]) - 1;
-            sum += bytes.getByte(start) + bytes.getByte((start + last) >>> 1) + bytes.getByte(last);
-        }
-        prefetched += sum;
-        return entry < 0 ? Integer.MAX_VALUE : entry;
     }
 
     /** The start of the batch that holds that position, which must be before {@link #end}. */
