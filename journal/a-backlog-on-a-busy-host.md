@@ -54,6 +54,18 @@ The crowd ran on 32 cores, with 2,500 subscribers, 400 sockets, a stall of one s
 
 So what is left there is the generator's. The worst run before also had the most cores withheld, so it overstates the gain. A stalled subscriber was not seen to slow a publisher, except by taking cores as it caught up.
 
+Nodes of four cores took the peak from 400 sockets on tmpfs, with default settings. Cells are the longest wait in ms, in one run of each build. The later build also has other work of its day.
+
+| | before | after |
+|---|--:|--:|
+| no fault | 694 | 190 |
+| both followers paused for 300 ms, and the 3 s after | 2,828 | 358 |
+| a follower is wiped, and copies | 5,561, and 1.5M messages were not taken within 5 s | 768 |
+| datagrams that overflowed some socket, of 12M | 12,000 | 33,000 |
+
+So wider windows do overflow more. With a fault every 5 s, on a busier host, no message timed out. The busiest gateway waited 0.5 s with no fault, up to 1.2 s at a fault of the leader, and 2.7 s while a wiped node copied.
+**The aim of being normal within a second is missed there.** After all nodes were paused for 1.5 s it took 3.1 s.
+
 **We closed slow-5 by mistake.** Its test passed on all 16 seeds, where five had fallen short. An independent reader ran 40, and six fell short, so it is open again, and its test has 40.
 That reader also found that a session which took a closed one's slot never got a wide window while it had a backlog. It now inherits the slot's loan, and a loan that cannot be taken back is passed over.
 
