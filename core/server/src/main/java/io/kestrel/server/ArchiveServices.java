@@ -98,6 +98,6 @@ final class ArchiveServices {
 
     private BackgroundWorker worker(String name, Function<Network, BooleanSupplier> steps) {
         Network network = resources.network();
-        return new BackgroundWorker(name, network, ColdServices.tickNs(node), steps.apply(network));
+        return new BackgroundWorker(name, network, ColdServices.tickNs(node), true, steps.apply(network));
     }
 }

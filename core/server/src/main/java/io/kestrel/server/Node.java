@@ -46,10 +46,10 @@ import io.kestrel.server.replica.HardStateFile;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.replica.StartMode;
-import io.kestrel.server.replica.TailCopyWorker;
 import io.kestrel.server.replication.ConsensusWorker;
 import io.kestrel.server.replication.Replicator;
 import io.kestrel.server.retention.PeerArchives;
+import io.kestrel.server.runtime.BackgroundWorker;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.Resources;
 import io.kestrel.server.sequencer.ShutOutReporter;
@@ -66,6 +66,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -356,7 +357,7 @@ public final class Node implements AutoCloseable {
                 archiveServices.proposer);
         consensusWorker = new ConsensusWorker(node, coreNetwork, peers, parts, storage, archives, mode);
         workers.addAll(List.of(new DiskWriterWorker(writer, storage.witness, writerNetwork), consensusWorker));
-        workers.add(new TailCopyWorker(tail, tailNetwork));
+        workers.add(new BackgroundWorker("disk-tail-copy", tailNetwork, TimeUnit.SECONDS.toNanos(1), false, () -> tail.doWork() > 0));
         workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
         workers.add(new SegmentProver(

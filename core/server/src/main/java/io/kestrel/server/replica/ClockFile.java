@@ -66,7 +66,7 @@ public final class ClockFile {
     }
 
     public Worker worker() {
-        return new BackgroundWorker("disk-clock", network, LOOK_NS, this::saveIfChanged);
+        return new BackgroundWorker("disk-clock", network, LOOK_NS, false, this::saveIfChanged);
     }
 
     private boolean saveIfChanged() {
