@@ -66,8 +66,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -357,7 +357,8 @@ public final class Node implements AutoCloseable {
                 archiveServices.proposer);
         consensusWorker = new ConsensusWorker(node, coreNetwork, peers, parts, storage, archives, mode);
         workers.addAll(List.of(new DiskWriterWorker(writer, storage.witness, writerNetwork), consensusWorker));
-        workers.add(new BackgroundWorker("disk-tail-copy", tailNetwork, TimeUnit.SECONDS.toNanos(1), false, () -> tail.doWork() > 0));
+        workers.add(new BackgroundWorker(
+                "disk-tail-copy", tailNetwork, TimeUnit.SECONDS.toNanos(1), false, () -> tail.doWork() > 0));
         workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
         workers.add(new SegmentProver(
