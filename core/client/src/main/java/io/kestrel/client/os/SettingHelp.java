@@ -33,7 +33,8 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
                 "The largest IP packet to send, in bytes. Where two ends differ, the lesser counts. With auto it is 1500, but the log and the stream go in packets of up to 9000 where those are found to pass.";
             case "election_timeout" ->
                 "The longest that a leader may be silent before the others replace it. If this is 30ms or less, a leader that has been steady for some seconds gets only 10 to 15ms. A leader whose process dies is replaced at once.";
-            case "lanes" -> "How many of a node's threads take in publishers' datagrams.";
+            case "lanes" ->
+                "How many of a node's threads take in publishers' datagrams. As many send the stream, up to four; at the peak, allow one for every two relays that a node may have to feed.";
             case "spin" ->
                 "How long a thread that has just moved messages spins before it sleeps, unless another thread of the node is starved of a core. A longer time costs processor time and lowers the latency after a lull.";
             case "session_window" ->
