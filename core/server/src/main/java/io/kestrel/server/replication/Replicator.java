@@ -3,6 +3,7 @@ package io.kestrel.server.replication;
 import io.kestrel.log.Counter;
 import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.log.concurrent.PaddedLong;
 import io.kestrel.server.link.MeteredSocket;
 import io.kestrel.server.link.TrafficClass;
 import io.kestrel.server.peer.PeerChallenges;
@@ -21,6 +22,7 @@ import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReplicateEncoder;
 import io.kestrel.transport.wire.WantDecoder;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
@@ -61,6 +63,7 @@ public final class Replicator implements Worker, SendWindow.Source {
 
     final SecondReceiver secondReceiver;
 
+    private final PaddedLong hasRoomToSend;
     private final NodeContext node;
     private final int follower;
 
@@ -119,8 +122,11 @@ public final class Replicator implements Worker, SendWindow.Source {
         this.storage = storage;
         this.terms = storage.terms;
         this.network = network;
+        PaddedLong canSend = new PaddedLong(0);
+        this.hasRoomToSend = canSend;
         this.progressSignal = () -> {
-            if (node.members().isVoter(follower)) {
+            VarHandle.fullFence(); // the new end must be visible before this relies on the thread to look again
+            if (canSend.get() != 0 && node.members().isVoter(follower)) {
                 network.wake();
             }
         };
@@ -183,7 +189,21 @@ public final class Replicator implements Worker, SendWindow.Source {
         logDatagrams = 0;
         socket.receive(receiver);
         secondReceiver.publish();
-        return logDatagrams + bytes + (flow > 0 ? transmit() : 0);
+        bytes += flow > 0 ? transmit() : 0;
+        return logDatagrams + bytes + publishRoom();
+    }
+
+    /**
+     * Only the follower's next request can open a full window, so waking this thread for more of the log would be in vain. With a follower
+     * away, that took a tenth of the sequencer's time. A change counts as work, so that the next cycle sees what was not signalled.
+     */
+    private int publishRoom() {
+        long hasRoom = flow > 0 && sendWindow.dueAt(leadership.end()) != Long.MAX_VALUE ? 1 : 0;
+        if (hasRoom == hasRoomToSend.get()) {
+            return 0;
+        }
+        hasRoomToSend.set(hasRoom);
+        return (int) hasRoom;
     }
 
     @Override
