@@ -1,5 +1,7 @@
 package io.kestrel.consensus;
 
+import org.agrona.UnsafeApi;
+
 /** One client ID's line in the table: who holds it, its last number, and where its recent messages are. */
 public final class ClientRecord {
     /** The position of a message that is no longer remembered. */
@@ -8,8 +10,8 @@ public final class ClientRecord {
     /** When a holder began of which the log has no time. */
     public static final long LONG_AGO = Long.MIN_VALUE;
 
-    /** A retry of an older number is looked up in the archive, so that no search among the recent positions is long. */
-    private static final int MAX_RECENT = 8192;
+    static final int FIRST_RECENT = 16;
+    private static final long FIRST_SLOT = UnsafeApi.arrayBaseOffset(long[].class);
 
     final int id;
     int generation;
@@ -24,14 +26,16 @@ public final class ClientRecord {
     long freedAt;
 
     long lastSeq;
+    /** Holds the positions of the numbers from {@code firstRecent} to {@code lastSeq}, or of the last that fit. */
+    long[] recent = new long[FIRST_RECENT];
 
-    /** The entries of the last number, and of the last mark up to it. */
-    private long lastEntry = RecentPositions.NONE;
+    /** A copy of the array's length. The array is large, so reading its own would cost each message a cache miss and a TLB miss. */
+    int recentSlots = FIRST_RECENT;
 
-    private long lastMark = RecentPositions.NONE;
-    private final RecentPositions recent;
-    /** Whether a twin has ever published. */
-    boolean hasHadTwins;
+    long firstRecent = 1;
+
+    /** Beside {@code recent}, the generation of the twin whose copy each message is, or 0. Null until a twin has published. */
+    int[] recentTwins;
 
     /** The twin whose copies the log now takes, and the epoch and segment in which it said so; 0 for none. */
     long twin;
@@ -46,11 +50,10 @@ public final class ClientRecord {
 
     /** Whether that departure is known to be a closing. Checkpoints leave this out, as it only keeps a late notice from being written twice. */
     boolean isDepartureClosing;
-    /** Of the ID, generation, token, history and last number. A bit that flips in one of those would double a message, or refuse one. */
+    /** Of the ID, generation, token, history, last number and {@link #recentSlots}. A bit that flips in one of those would double a message, or refuse one. */
     private long parity;
 
-    ClientRecord(int id, RecentPositions recent) {
-        this.recent = recent;
+    ClientRecord(int id) {
         this.id = id;
         onChanged();
     }
@@ -73,7 +76,7 @@ public final class ClientRecord {
     }
 
     private long computeParity() {
-        return ((long) id << Integer.SIZE) ^ generation ^ token ^ history ^ lastSeq;
+        return ((long) id << Integer.SIZE) ^ generation ^ token ^ history ^ lastSeq ^ recentSlots;
     }
 
     /** How many fences it has had. */
@@ -133,16 +136,19 @@ public final class ClientRecord {
         return id;
     }
 
-    /** It may be {@link #FORGOTTEN}. Another thread than the log's may get a wrong one, and must check the frame that it finds there. */
     public long positionOf(long seq) {
-        long entry = entryOf(seq);
-        return entry == RecentPositions.NONE ? FORGOTTEN : recent.position(entry);
+        return seq >= oldestRecent() && seq <= lastSeq ? recent[slot(seq)] : FORGOTTEN;
     }
 
-    /** For the last number, or one whose position is remembered: the generation of the twin whose copy it is, or 0. */
+    /** For any thread: where that message probably is. The caller must check the frame that it finds there. */
+    public long guessPositionOf(long seq) {
+        long[] positions = recent;
+        return positions[(int) seq & positions.length - 1];
+    }
+
+    /** For a number whose position is remembered: the generation of the twin whose copy it is, or 0. */
     public long twinOf(long seq) {
-        long entry = hasHadTwins ? entryOf(seq) : RecentPositions.NONE;
-        return entry != RecentPositions.NONE ? recent.author(entry) : seq == lastSeq ? (int) twin : 0;
+        return recentTwins == null ? 0 : recentTwins[slot(seq)];
     }
 
     Holder holder() {
@@ -163,21 +169,38 @@ public final class ClientRecord {
     void onMessage(long seq, long position) {
         parity ^= lastSeq ^ seq;
         lastSeq = seq;
-        lastEntry = recent.add(position, lastEntry, lastMark, (int) twin);
-        lastMark = (seq & RecentPositions.MARK_GAP - 1) == 0 ? lastEntry : lastMark;
-    }
-
-    void undoFrom(long seq) {
-        if (seq <= lastSeq) {
-            lastEntry = recent.find(lastEntry, lastSeq, seq - 1);
-            lastSeq = seq - 1;
-            lastMark = recent.find(lastEntry, lastSeq, lastSeq & -RecentPositions.MARK_GAP);
-            onChanged();
+        UnsafeApi.putLong(recent, FIRST_SLOT + (long) Long.BYTES * slot(seq), position);
+        if (recentTwins != null) {
+            recentTwins[slot(seq)] = (int) twin;
         }
     }
 
-    private long entryOf(long seq) {
-        long last = lastSeq;
-        return seq <= last && seq > last - MAX_RECENT ? recent.find(lastEntry, last, seq) : RecentPositions.NONE;
+    void undoFrom(long seq) {
+        firstRecent = Math.min(oldestRecent(), seq);
+        lastSeq = Math.min(lastSeq, seq - 1);
+        onChanged();
+    }
+
+    private long oldestRecent() {
+        return Math.max(firstRecent, lastSeq - recentSlots + 1);
+    }
+
+    void growRecent() {
+        long[] larger = new long[recent.length * 8];
+        int[] moreTwins = recentTwins == null ? null : new int[larger.length];
+        for (long seq = firstRecent; seq <= lastSeq; seq++) {
+            larger[(int) seq & larger.length - 1] = positionOf(seq);
+            if (moreTwins != null) {
+                moreTwins[(int) seq & larger.length - 1] = recentTwins[slot(seq)];
+            }
+        }
+        recent = larger;
+        recentSlots = larger.length;
+        onChanged();
+        recentTwins = moreTwins;
+    }
+
+    private int slot(long seq) {
+        return (int) seq & recentSlots - 1;
     }
 }

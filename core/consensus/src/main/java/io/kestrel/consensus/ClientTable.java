@@ -37,6 +37,8 @@ public final class ClientTable implements LogState {
     private static final int RESERVE_DIVISOR = 8;
 
     private static final int CACHE_SLOTS = 4096;
+    private static final int MAX_RECENT = 8192;
+    private static final long MAX_RECENT_IN_ALL = 6 << 20;
 
     /** Takes a client ID and its last number. */
     @FunctionalInterface
@@ -55,7 +57,7 @@ public final class ClientTable implements LogState {
     /** A direct-mapped cache in front of {@link #byId}, whose probing the processor cannot predict. */
     private final ClientRecord[] cache = new ClientRecord[CACHE_SLOTS];
 
-    private final RecentPositions recent;
+    private long recentInAll;
     private boolean hasForgottenTwins;
     private Consumer<ClientRecord> fenceListener = _ -> {};
 
@@ -63,7 +65,6 @@ public final class ClientTable implements LogState {
         this.geometry = geometry;
         this.limits = limits;
         this.time = time;
-        this.recent = new RecentPositions(geometry);
     }
 
     /** Null for an ID that has never been opened. */
@@ -104,7 +105,17 @@ public final class ClientTable implements LogState {
         if (client == null || seq != client.lastSeq + 1) {
             throw outOfOrder(position);
         }
+        if (seq - client.firstRecent == client.recentSlots) {
+            growIfAllowed(client);
+        }
         client.onMessage(seq, position);
+    }
+
+    private void growIfAllowed(ClientRecord client) {
+        if (client.recentSlots < MAX_RECENT && recentInAll < MAX_RECENT_IN_ALL) {
+            client.growRecent();
+            recentInAll += client.recent.length;
+        }
     }
 
     /**
@@ -195,7 +206,7 @@ public final class ClientTable implements LogState {
     }
 
     ClientRecord setHolder(int id, int generation, Holder holder) {
-        ClientRecord client = get(id) == null ? add(new ClientRecord(id, recent)) : get(id);
+        ClientRecord client = get(id) == null ? add(new ClientRecord(id)) : get(id);
         client.setHolder(generation, holder);
         return client;
     }
@@ -245,7 +256,7 @@ public final class ClientTable implements LogState {
     @Override
     public void undo(Batch record) {
         ClientRecord ofTwins = namesAuthor(record) ? get(record.client()) : null;
-        if (ofTwins != null && ofTwins.hasHadTwins) {
+        if (ofTwins != null && ofTwins.recentTwins != null) {
             ofTwins.twin = 0;
             hasForgottenTwins = true;
         }
@@ -272,7 +283,7 @@ public final class ClientTable implements LogState {
     public void recallTwins(Batch batch) {
         while (batch.nextFrame()) {
             ClientRecord client = namesAuthor(batch) ? get(batch.client()) : null;
-            if (client != null && client.hasHadTwins) {
+            if (client != null && client.recentTwins != null) {
                 onTwin(client, batch.type() == Frame.TWIN ? batch.seq() : 0, batch.epoch(), batch.position());
             }
         }
@@ -295,6 +306,7 @@ public final class ClientTable implements LogState {
         clients.clear();
         freed.clear();
         Arrays.fill(cache, null);
+        recentInAll = 0;
     }
 
     @Override
@@ -317,8 +329,9 @@ public final class ClientTable implements LogState {
     @Override
     public void readSection(DirectBuffer buffer, int offset, int bytes) {
         for (int at = offset; at < offset + bytes; at += LINE_BYTES) {
-            ClientRecord client = add(new ClientRecord(buffer.getInt(at), recent));
+            ClientRecord client = add(new ClientRecord(buffer.getInt(at)));
             client.lastSeq = lastSeqOf(buffer, at);
+            client.firstRecent = client.lastSeq + 1;
             long opener = client.lastSeq == 0 ? buffer.getLong(at + LAST_SEQ) : 0;
             client.setHolder(
                     buffer.getInt(at + GENERATION) & ~UNUSED,
@@ -355,6 +368,8 @@ public final class ClientTable implements LogState {
         client.twinSegment = geometry.segmentStart(position);
         client.twin = token;
         client.twinEpoch = epoch;
-        client.hasHadTwins = true;
+        if (client.recentTwins == null) {
+            client.recentTwins = new int[client.recent.length];
+        }
     }
 }

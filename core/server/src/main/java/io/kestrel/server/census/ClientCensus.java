@@ -68,7 +68,7 @@ public final class ClientCensus {
         int bytes = 0;
         int found = 0;
         for (long seq = lastSeq; seq > Math.max(0, lastSeq - SAMPLED_MESSAGES); seq--) {
-            if (terms.copy(client.positionOf(seq), header, 0, Frame.HEADER_BYTES)
+            if (terms.copy(client.guessPositionOf(seq), header, 0, Frame.HEADER_BYTES)
                     && Frame.client(header, 0) == client.id()
                     && Frame.seq(header, 0) == seq) {
                 bytes += Frame.payloadBytes(header, 0);
