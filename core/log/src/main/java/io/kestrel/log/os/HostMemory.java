@@ -66,23 +66,9 @@ public final class HostMemory implements Memory {
      */
     @Override
     public UnsafeBuffer allocateForSession(int bytes) {
-        if (touchedBytes.addAndGet(bytes) > TOUCH_BUDGET_BYTES) {
-            return COLOUR ? new UnsafeBuffer(Pages.sparse(bytes + 4096), (colour++ & 63) * 64, bytes) : Pages.sparse(bytes);
-        }
-        return SLAB && bytes < Pages.HUGE_PAGE_BYTES / 2 ? carve(bytes) : Pages.touch(Pages.sparse(bytes));
-    }
-    static final boolean SLAB = Boolean.getBoolean("slab"), COLOUR = SLAB;
-    private int colour;
-    private UnsafeBuffer slab;
-    private int slabUsed;
-
-    private synchronized UnsafeBuffer carve(int bytes) {
-        if (slab == null || slabUsed + bytes > slab.capacity()) {
-            slab = Pages.touch(Pages.huge(Pages.HUGE_PAGE_BYTES));
-            slabUsed = (colour++ * 37 & 1023) * 64;
-        }
-        slabUsed += bytes + 64 * 11;
-        return new UnsafeBuffer(slab, slabUsed - bytes - 64 * 11, bytes);
+        return touchedBytes.addAndGet(bytes) <= TOUCH_BUDGET_BYTES
+                ? Pages.touch(Pages.sparse(bytes))
+                : Pages.sparse(bytes);
     }
 
     @Override
