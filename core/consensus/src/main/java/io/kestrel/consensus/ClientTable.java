@@ -73,12 +73,6 @@ public final class ClientTable implements LogState {
         return client != null && client.id == id ? client.requireIntact() : getUncached(id);
     }
 
-    /** Touches that ID's line, if it is cached. */
-    public int prefetch(int id) {
-        ClientRecord client = cache[id & CACHE_SLOTS - 1];
-        return client == null ? 0 : client.id + (int) client.lastSeq + client.generation;
-    }
-
     /** The rare cases of a message's path are methods of their own, so that the rest is small enough to be inlined. */
     private ClientRecord getUncached(int id) {
         ClientRecord client = byId.get(id);

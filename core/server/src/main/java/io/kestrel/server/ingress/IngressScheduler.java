@@ -34,11 +34,6 @@ public final class IngressScheduler {
         /** The end of the log, with the batch that is being made. */
         long position();
 
-        /** Touches what answering the envelope will need. The caller keeps the result, so that the loads stay. */
-        default int prefetch(Ring in, long envelope) {
-            return 0;
-        }
-
         /** False if the envelope is to be dropped unanswered. */
         boolean isCurrent(int lane, Ring in, long envelope);
 
@@ -46,7 +41,6 @@ public final class IngressScheduler {
         boolean answer(int lane, Ring in, long envelope);
     }
 
-    static final boolean TOUCH = Boolean.getBoolean("touch");
     private final SequencerPipe[] pipes;
     private final Sink sink;
     private final Leadership leadership;
@@ -216,10 +210,6 @@ public final class IngressScheduler {
             if (envelope >= prefetchedEnd) {
                 prefetchedEnd = Math.min(end, envelope + LANE_BYTES_PER_CYCLE);
                 prefetched += in.prefetch(envelope, (int) (prefetchedEnd - envelope));
-                for (long at = envelope; TOUCH && at < prefetchedEnd; at += Envelope.bytes(in, at)) {
-                    prefetched += sink.prefetch(in, at)
-                            + (int) pipes[lane].queue(Envelope.slot(in, at)).takenBytes();
-                }
             }
             if (!take(lane, in, envelope, envelope < turnEnd)) {
                 break;

@@ -323,11 +323,6 @@ public final class Sequencer implements IngressScheduler.Sink {
         return appender.position();
     }
 
-    @Override
-    public int prefetch(Ring in, long envelope) {
-        return replicatedState.clients().prefetch(Request.client(in, envelope + Envelope.HEADER_BYTES));
-    }
-
     /** Only here is the order known, so only here can it be sure that nothing follows its key's revocation. */
     @Override
     public boolean isCurrent(int lane, Ring in, long envelope) {
