@@ -73,6 +73,10 @@ public final class Connection implements AutoCloseable {
     private boolean haveMembersChanged;
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
+    /** When a session with another node than the leader next needs a poll. */
+    private long othersDueNs = Long.MIN_VALUE;
+
+    private boolean othersShareMemory;
     private long attempt;
     private long beginDueNs = Long.MAX_VALUE;
     private boolean begun;
@@ -177,8 +181,11 @@ public final class Connection implements AutoCloseable {
         if (work == 0 && atNs < dueNs && !hasWorkInMemory()) {
             return 0;
         }
+        boolean readsAll = othersShareMemory || !mayIgnoreOthers();
         for (NodeSession line : lines) {
-            work += readAnswers(line);
+            if (readsAll || line == leader.line) {
+                work += readAnswers(line);
+            }
         }
         if ((haveMembersChanged || members.learnFromProgram()) && !closed) {
             followMembers();
@@ -199,16 +206,38 @@ public final class Connection implements AutoCloseable {
         work += sendRequests();
         long probeDueNs = prober.probeIfOverdue(requests.outbox, lines, leader.line, atNs);
         long nextNs = Math.min(Math.min(requests.deadlineNs(), probeDueNs), Math.max(beginDueNs, atNs + 1));
-        for (NodeSession line : lines) {
-            if (line.session() != null && line.handshake.isChallenged()) {
-                // The next Hello ends the present session, and a report that followed it would be dropped.
-                long _ = presence.poll(lines, atNs);
-            }
-            nextNs = Math.min(nextNs, line.poll(atNs));
-        }
+        nextNs = Math.min(nextNs, pollLines());
         dueNs = Math.min(nextNs, presence.poll(lines, atNs));
         socket.flush();
         return work;
+    }
+
+    /** Looking at an idle session costs a dozen cache misses, and a thread may have hundreds of connections. */
+    private boolean mayIgnoreOthers() {
+        return nowNs < othersDueNs && !prober.isOverdue() && !leader.isInDoubt();
+    }
+
+    /** Returns when to call again. */
+    private long pollLines() {
+        if (mayIgnoreOthers()) {
+            return Math.min(leader.line.poll(nowNs), othersDueNs);
+        }
+        long leaderDueNs = Long.MAX_VALUE;
+        othersDueNs = Long.MAX_VALUE;
+        othersShareMemory = false;
+        for (NodeSession line : lines) {
+            if (line.session() != null && line.handshake.isChallenged()) {
+                // The next Hello ends the present session, and a report that followed it would be dropped.
+                long _ = presence.poll(lines, nowNs);
+            }
+            if (line == leader.line) {
+                leaderDueNs = line.poll(nowNs);
+            } else {
+                othersDueNs = Math.min(othersDueNs, line.poll(nowNs));
+                othersShareMemory |= line.sharesMemory();
+            }
+        }
+        return Math.min(leaderDueNs, othersDueNs);
     }
 
     /** How long the owner may sleep in {@link Network#await}, if it offers nothing meanwhile. */
@@ -310,6 +339,7 @@ public final class Connection implements AutoCloseable {
 
     /** Called when a publisher has been added, or has ended. */
     void onPublishersChanged() {
+        othersDueNs = Long.MIN_VALUE;
         for (NodeSession line : lines) {
             line.carry(requests.publishers.firstGateway(), clock.nanoTime());
         }
@@ -375,7 +405,7 @@ public final class Connection implements AutoCloseable {
             Publisher owner, long seq, boolean overdraws, long topic, DirectBuffer bytes, int offset, int length) {
         boolean isAdded = requests.offer(owner, seq, overdraws, topic, bytes, offset, length);
         if (isAdded) {
-            touch();
+            dueNs = Long.MIN_VALUE;
         }
         return isAdded;
     }
@@ -416,10 +446,13 @@ public final class Connection implements AutoCloseable {
 
     private void touch() {
         dueNs = Long.MIN_VALUE;
+        othersDueNs = Long.MIN_VALUE;
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
-        members.onDatagram(buffer, offset, length, leader.epoch, nowNs);
+        if (members.onDatagram(buffer, offset, length, leader.epoch, nowNs) != leader.line) {
+            othersDueNs = Long.MIN_VALUE;
+        }
     }
 
     private int readAnswers(NodeSession line) {
@@ -433,6 +466,7 @@ public final class Connection implements AutoCloseable {
             int answered = Answer.count(pipe.in(), pipe.consumed());
             long value = Answer.value(pipe.in(), pipe.consumed());
             pipe.consume(Answer.BYTES);
+            othersDueNs = line == leader.line ? othersDueNs : Long.MIN_VALUE;
             if (kind == Answer.UNKNOWN_OPTIONAL || line.refusedAnswer != null || line.onNotice(kind, answered, value)) {
                 continue;
             }
