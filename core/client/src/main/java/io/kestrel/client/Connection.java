@@ -73,10 +73,6 @@ public final class Connection implements AutoCloseable {
     private boolean haveMembersChanged;
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
-    /** When a session with another node than the leader next needs a poll. */
-    private long othersDueNs = Long.MIN_VALUE;
-
-    private boolean othersShareMemory;
     private long attempt;
     private long beginDueNs = Long.MAX_VALUE;
     private boolean begun;
@@ -181,11 +177,8 @@ public final class Connection implements AutoCloseable {
         if (work == 0 && atNs < dueNs && !hasWorkInMemory()) {
             return 0;
         }
-        boolean readsAll = othersShareMemory || !mayIgnoreOthers();
         for (NodeSession line : lines) {
-            if (readsAll || line == leader.line) {
-                work += readAnswers(line);
-            }
+            work += readAnswers(line);
         }
         if ((haveMembersChanged || members.learnFromProgram()) && !closed) {
             followMembers();
@@ -206,38 +199,16 @@ public final class Connection implements AutoCloseable {
         work += sendRequests();
         long probeDueNs = prober.probeIfOverdue(requests.outbox, lines, leader.line, atNs);
         long nextNs = Math.min(Math.min(requests.deadlineNs(), probeDueNs), Math.max(beginDueNs, atNs + 1));
-        nextNs = Math.min(nextNs, pollLines());
-        dueNs = Math.min(nextNs, presence.poll(lines, atNs));
-        socket.flush();
-        return work;
-    }
-
-    /** Looking at an idle session costs a dozen cache misses, and a thread may have hundreds of connections. */
-    private boolean mayIgnoreOthers() {
-        return nowNs < othersDueNs && !prober.isOverdue() && !leader.isInDoubt();
-    }
-
-    /** Returns when to call again. */
-    private long pollLines() {
-        if (mayIgnoreOthers()) {
-            return Math.min(leader.line.poll(nowNs), othersDueNs);
-        }
-        long leaderDueNs = Long.MAX_VALUE;
-        othersDueNs = Long.MAX_VALUE;
-        othersShareMemory = false;
         for (NodeSession line : lines) {
             if (line.session() != null && line.handshake.isChallenged()) {
                 // The next Hello ends the present session, and a report that followed it would be dropped.
-                long _ = presence.poll(lines, nowNs);
+                long _ = presence.poll(lines, atNs);
             }
-            if (line == leader.line) {
-                leaderDueNs = line.poll(nowNs);
-            } else {
-                othersDueNs = Math.min(othersDueNs, line.poll(nowNs));
-                othersShareMemory |= line.sharesMemory();
-            }
+            nextNs = Math.min(nextNs, line.poll(atNs));
         }
-        return Math.min(leaderDueNs, othersDueNs);
+        dueNs = Math.min(nextNs, presence.poll(lines, atNs));
+        socket.flush();
+        return work;
     }
 
     /** How long the owner may sleep in {@link Network#await}, if it offers nothing meanwhile. */
@@ -339,7 +310,6 @@ public final class Connection implements AutoCloseable {
 
     /** Called when a publisher has been added, or has ended. */
     void onPublishersChanged() {
-        othersDueNs = Long.MIN_VALUE;
         for (NodeSession line : lines) {
             line.carry(requests.publishers.firstGateway(), clock.nanoTime());
         }
@@ -405,7 +375,7 @@ public final class Connection implements AutoCloseable {
             Publisher owner, long seq, boolean overdraws, long topic, DirectBuffer bytes, int offset, int length) {
         boolean isAdded = requests.offer(owner, seq, overdraws, topic, bytes, offset, length);
         if (isAdded) {
-            dueNs = Long.MIN_VALUE;
+            touch();
         }
         return isAdded;
     }
@@ -446,13 +416,10 @@ public final class Connection implements AutoCloseable {
 
     private void touch() {
         dueNs = Long.MIN_VALUE;
-        othersDueNs = Long.MIN_VALUE;
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
-        if (members.onDatagram(buffer, offset, length, leader.epoch, nowNs) != leader.line) {
-            othersDueNs = Long.MIN_VALUE;
-        }
+        members.onDatagram(buffer, offset, length, leader.epoch, nowNs);
     }
 
     private int readAnswers(NodeSession line) {
@@ -466,7 +433,6 @@ public final class Connection implements AutoCloseable {
             int answered = Answer.count(pipe.in(), pipe.consumed());
             long value = Answer.value(pipe.in(), pipe.consumed());
             pipe.consume(Answer.BYTES);
-            othersDueNs = line == leader.line ? othersDueNs : Long.MIN_VALUE;
             if (kind == Answer.UNKNOWN_OPTIONAL || line.refusedAnswer != null || line.onNotice(kind, answered, value)) {
                 continue;
             }

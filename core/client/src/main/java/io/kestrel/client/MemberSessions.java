@@ -75,18 +75,16 @@ final class MemberSessions {
         Arrays.stream(sessions).forEach(NodeSession::renounceRelay);
     }
 
-    /** Passes the datagram to the session that it names, and returns that; or null. */
-    NodeSession onDatagram(DirectBuffer buffer, int offset, int length, int knownEpoch, long nowNs) {
+    /** Passes the datagram to the session that it names. */
+    void onDatagram(DirectBuffer buffer, int offset, int length, int knownEpoch, long nowNs) {
         int type = wire.open(buffer, offset, length);
         for (NodeSession session : sessions) {
             if (type == Wire.MALFORMED) {
                 session.handshake.versionProbe().onRefused(buffer, offset, length);
             } else if (session.handshake.id() == wire.session()) {
                 places.onDatagram(session, type, knownEpoch, nowNs);
-                return session;
             }
         }
-        return null;
     }
 
     /** Whether the leader has just said that it has no room for this connection. */
