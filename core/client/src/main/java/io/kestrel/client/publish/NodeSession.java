@@ -46,7 +46,6 @@ public final class NodeSession {
     /** Nothing acknowledges a change of gateway, so it is told this many times. If all are lost, a successor only waits longer. */
     private static final int GATEWAY_NOTICES = 3;
 
-    private static final int GAP_SPREAD_DIVISOR = 8;
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
     /** The ID of the node. */
@@ -122,6 +121,7 @@ public final class NodeSession {
         this.socket = socket;
         this.via = via;
         this.proof = key.write();
+        this.presenceGapNs = PresencePace.gapNs(cluster.settings().gatewayTimeoutNs());
         int windowBytes = cluster.settings().sessionWindowBytes();
         UnsafeBuffer rings = memory.allocateForSession(windowBytes + Answer.ringBytes(windowBytes));
         this.out = new Ring(new UnsafeBuffer(rings, 0, windowBytes));
@@ -132,17 +132,7 @@ public final class NodeSession {
                 && key.grant().mayPublish()
                 && !cluster.settings().publishRelay().isEmpty();
         this.route = mayUseRelay ? new RelayRoute(host, cluster, node, handshake) : null;
-        setPresenceGap(cluster.settings().gatewayTimeoutNs());
         handshake.start(host.clock().nanoTime());
-    }
-
-    /**
-     * Gateways that start together would otherwise report together for good, and thousands of reports at once hold messages up for
-     * tens of milliseconds. So each session's gap is a little shorter, by a share that follows from its random ID.
-     */
-    private void setPresenceGap(long gatewayTimeoutNs) {
-        long gapNs = PresencePace.gapNs(gatewayTimeoutNs);
-        presenceGapNs = gapNs - Math.floorMod(handshake.id(), 1 + gapNs / GAP_SPREAD_DIVISOR);
     }
 
     /** A forwarding relay's session with one lane, always over UDP. */
@@ -193,7 +183,7 @@ public final class NodeSession {
         switch (kind) {
             case HISTORY -> history = value;
             case STREAM -> streamId = value;
-            case GATEWAY_TIMEOUT -> setPresenceGap(value);
+            case GATEWAY_TIMEOUT -> presenceGapNs = PresencePace.gapNs(value);
             case SHARED_MEMORY -> onFolderWord(value, count);
             default -> {
                 return false;
