@@ -52,6 +52,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Who sends to the followers](replicator-threads.md)
 - [Jumbo frames that need no setting](jumbo-frames.md)
 - [A second receiver for a follower](a-second-receiver.md)
+- [The ceiling, and what stands at it](the-ceiling.md)
 - [Heartbeats, the thin link, and who counts a majority](heartbeats-and-membership.md)
 - [A node that returns at peak](returning-at-peak.md)
 - [Losing a zone](losing-a-zone.md)
