@@ -68,6 +68,7 @@ Holding the leader back for such a follower would let a slow node slow the clust
 
 With a follower away, the sequencer woke its replicator for every batch, though the window was full. The replicator now says whether it has room.
 At 2M with a killed follower, in two alternating pairs, waking others took 19% and 16% of the sequencer's time before, and under 0.2% after. The idle replicator's quarter of a core went too.
+That first form also kept word of commits from a live follower whose window was full, and failed a test of `FullLinkTest`. Such a follower's replicator is now woken as before. It was not timed again.
 
 ## The JDK's cipher
 

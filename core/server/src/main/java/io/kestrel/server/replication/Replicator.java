@@ -194,11 +194,12 @@ public final class Replicator implements Worker, SendWindow.Source {
     }
 
     /**
-     * Only the follower's next request can open a full window, so waking this thread for more of the log would be in vain. With a follower
-     * away, that took a tenth of the sequencer's time. A change counts as work, so that the next cycle sees what was not signalled.
+     * Only the follower's next request can open a full window, so a wake-up is in vain unless a follower that answers is owed
+     * word of a commit. With one away, that took a sixth of the sequencer's time. A change counts as work, so that the next cycle sees what was not signalled.
      */
     private int publishRoom() {
-        long hasRoom = flow > 0 && sendWindow.dueAt(leadership.end()) != Long.MAX_VALUE ? 1 : 0;
+        boolean owesCommit = toldCommit < sendWindow.sent() && nowNs - heardNs < STALL_NS;
+        long hasRoom = flow > 0 && (owesCommit || sendWindow.dueAt(leadership.end()) != Long.MAX_VALUE) ? 1 : 0;
         if (hasRoom == hasRoomToSend.get()) {
             return 0;
         }
