@@ -36,6 +36,9 @@ One of the three copies could go, for about 4%. So no single thread can send 3.5
 | A relay jumps to the stream's end, and sweeps the gap | It moves the same bytes, and the live copy besides. |
 | Turns of 248 KB on a node whose feed is busy, as on a relay | Tried, and not committed. The simulated relays took 4.1 s instead of 3.6. |
 
+**A bug in the first version.** A late reader's turn tries memory before the archive, and that attempt began a probe which was never sent. The replay's short datagrams then passed for it, so a path that drops jumbo frames
+would have lost a window again and again. Reading the code found it. A probe now counts only once it has gone, and `FeedPathTest` holds that.
+
 ## Result
 
 Four relays with eight groups of readers, all frozen for 2 s at 2M messages a second, with the default `terms` and the nodes on tmpfs. The host had 32 threads of an idle EPYC without AVX-512. Each relay's position was sampled every 50 ms.
@@ -49,3 +52,4 @@ Four relays with eight groups of readers, all frozen for 2 s at 2M messages a se
 | after | 2.2 to 2.7; 1.7 to 3.3; 2.5 to 3.2 times | 1.6; 2.8; 1.3 s, for the last | 0 |
 
 **Three times is reached only by a relay that has a thread to itself.** Two on a thread of that host get 1.7 to 2.5, and the eight groups take a share until their relay is back.
+A node with `lanes = 1` still has one sending thread, and in a full-size run four relays on one such node fell behind for good.
