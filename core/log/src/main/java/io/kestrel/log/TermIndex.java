@@ -1,7 +1,6 @@
 package io.kestrel.log;
 
 import java.util.zip.CRC32C;
-import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -43,9 +42,9 @@ public final class TermIndex {
     private final Chain chain;
     private final BatchRun frames = new BatchRun();
     private final CRC32C crc32c = new CRC32C();
-    private final ExpandableArrayBuffer copy = new ExpandableArrayBuffer(MAX_PAGE_BYTES);
-    private final ExpandableArrayBuffer record = new ExpandableArrayBuffer(MAX_PAGE_BYTES);
-    private final ExpandableArrayBuffer entries = new ExpandableArrayBuffer(MAX_PAGE_BYTES);
+    private final UnsafeBuffer copy;
+    private final UnsafeBuffer record;
+    private final UnsafeBuffer entries;
 
     private long restarts = -1;
     private int messages;
@@ -55,6 +54,11 @@ public final class TermIndex {
         this.records = new Ring(region);
         this.pageBytes = pageBytes(geometry);
         this.chain = new Chain(geometry);
+        // A run's last batch starts in its page, and is at most a stride long.
+        int mostMessages = (pageBytes + geometry.strideBytes()) / Frame.HEADER_BYTES;
+        this.copy = new UnsafeBuffer(new byte[geometry.strideBytes()]);
+        this.record = new UnsafeBuffer(new byte[TAGS + mostMessages * TAG_BYTES]);
+        this.entries = new UnsafeBuffer(new byte[mostMessages * ENTRY_BYTES]);
     }
 
     public static int regionBytes(TermBuffers terms) {
@@ -97,9 +101,8 @@ public final class TermIndex {
         messages = 0;
         while (chain.position() < page + pageBytes) {
             long at = chain.position();
-            int length = Math.clamp(
-                    terms.ring().getInt(at + Batch.LENGTH), 0, (int) Math.min(commit - at, Geometry.MAX_STRIDE_BYTES));
-            copy.checkLimit(length);
+            int length =
+                    Math.clamp(terms.ring().getInt(at + Batch.LENGTH), 0, (int) Math.min(commit - at, copy.capacity()));
             if (!terms.copy(at, copy, 0, length) || chain.extendWithCopy(copy, 0, length) != Chain.Link.JOINED) {
                 chain.startAt(commit);
                 return;
