@@ -146,7 +146,11 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
 
     /** Its bandwidth-delay product, by which {@link WideWindows} are lent. */
     final long needBytes() {
-        return isClosed ? 0 : (long) (bytesPerNs * Math.max(MIN_ROUND_TRIP_NS, pathNs()));
+        return isClosed ? 0 : (long) (bytesPerNs * Math.max(assumedRoundTripNs(), pathNs()));
+    }
+
+    long assumedRoundTripNs() {
+        return MIN_ROUND_TRIP_NS;
     }
 
     /** The least round trip, or 0 if there is none. */

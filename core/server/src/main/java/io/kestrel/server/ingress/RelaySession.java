@@ -47,6 +47,12 @@ final class RelaySession extends PublisherSession {
         return false;
     }
 
+    /** A trunk never waits for the sequencer, so on a short path a wide window would only overflow the lane's socket. */
+    @Override
+    long assumedRoundTripNs() {
+        return 0;
+    }
+
     @Override
     boolean tellMembers(MemberList list) {
         return false;
