@@ -35,3 +35,6 @@ group do not shrink any window until their budget is spent. Nothing has run on a
 At 6c47f34c, seeds 5002141, 5002630 and 5004823 of 8,000 failed with "sent part of the stream while recovering". A node that had lost its standing still sent its
 relays beacons. A beacon has none of the stream's bytes, so the checker could have been taught to pass it. But it tells a relay that the group is worth listening to,
 which is then untrue. Beacons now stop while the node has withdrawn the stream, and the three seeds pass with that change alone. It has no scripted test.
+
+**Invitations.** An invitation followed every offer, and a relay asks for an offer after each lull too. With 40 relays and bursts at 7 MB/s, those two were 16% of the stream, and a change of timing took `MulticastTest` past its 1.2 copies.
+A relay that hears the group is now invited at most every 10 ms, which took 1.202 to 1.172.

@@ -27,6 +27,9 @@ final class MulticastSender {
     /** A beacon has no bytes of the stream. It has the full size, so that hearing it shows that the path carries the stream too. */
     private static final long BEACON_POSITION = -1;
 
+    /** Half of the usual time between offers. A member also asks for one after each lull, and needs no new invitation then if it hears the group. */
+    private static final long INVITATION_GAP_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private static final long NO_PROGRESS_NS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long LOSS_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long EXCLUSION_NS = TimeUnit.SECONDS.toNanos(1);
@@ -41,6 +44,7 @@ final class MulticastSender {
         /** The present key, encrypted for this member; null until it has been invited under that key. */
         private byte[] wrappedKey;
 
+        private long invitationDueNs;
         private long acknowledged;
         private long progressedNs;
 
@@ -110,7 +114,7 @@ final class MulticastSender {
         return listens(member) ? Math.min(commit, sent) : commit;
     }
 
-    /** Follows each offer, and echoes the same time. */
+    /** Follows an offer, and echoes the same time. */
     void invite(Member member, long echoNs) {
         SubscriberSession reader = member.reader;
         renewKeyIfOutdated();
@@ -119,6 +123,10 @@ final class MulticastSender {
                 || feed.subscriberSessions.isRevoked(reader.session.grant())) {
             return;
         }
+        if (member.heardKeyId == keyId && feed.nowNs < member.invitationDueNs) {
+            return;
+        }
+        member.invitationDueNs = feed.nowNs + INVITATION_GAP_NS;
         if (member.wrappedKey == null) {
             member.wrappedKey = nodeKey.issue(reader.session.grant()).wrapGroupKey(key);
             invitedKeyIds.add(reader.session.grant().keyId());
