@@ -64,6 +64,21 @@ Nearly all of the p99s above is that loader's lateness. The division now assumes
 It then has to catch up from a feed, which was slower than the stream, and from an archive that kept one second. It did not return while the load lasted. Nothing was lost, but the cluster had no spare node.
 Holding the leader back for such a follower would let a slow node slow the cluster, so the cure is a catch-up that outruns the stream. That was not built here.
 
+## The merged build on Zen 3
+
+These had 32 quiet cores, at "Go on waking a replicator that owes a live follower word of a commit". [The manual](../docs/internals/performance.md#beyond-the-peak) has the other runs of that sitting. None broke a promise.
+
+| case | p50 / p99 |
+|---|--:|
+| 3M from 4,000 gateways through four relays, with `lanes=3`; held, **with one election that no fault caused** | 3.1 / 152 |
+| the peak with `--node-cores 4` | 2.4 / 11 |
+
+From 4,000 sockets, 12 to 15 ms of the p99 of 17 to 20 still passed before the offer. So there the generator is not shown to be out of the way, and signs of life that stay in step are the likeliest cause.
+Not run: 6M on disk, any floor beside these runs, and 8M or 12M on this build.
+
+**A wide trunk lost again.** With the wider windows, a relay's trunk was widened on a short path too, and `ForwardingSavingTest` fell from 8.06 to 7.88 messages a datagram. A count by size showed 255 more full datagrams for the same messages, and 228 that never reached the lane.
+[The same had been seen before](crowded-relays.md#the-peak). A trunk is now widened only by its path's own round trip. The runs through relays on this page were made before that.
+
 ## A replicator that was woken in vain
 
 With a follower away, the sequencer woke its replicator for every batch, though the window was full. The replicator now says whether it has room.
