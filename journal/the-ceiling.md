@@ -10,12 +10,12 @@ Runs are `kestrel bench` on tmpfs with `disk_budget=1GiB`, libgcrypt, 8 s of war
 
 ## The roofline
 
-These are ns a message from 8 sockets, at 6M to 7M a second with `spin=1us`: each thread's processor time, split by async-profiler. A thread has 125 ns at 8M, and 83 at 12M.
+These are ns a message from 8 sockets, at 6M to 7M a second with `spin=1us`: each thread's processor time, split by async-profiler. On Zen 5 the threads' times are the profile's, scaled to each process's. A thread has 125 ns at 8M, and 83 at 12M.
 
 | thread | Zen 5 | Zen 3 | the part that the design cannot avoid |
 |---|--:|--:|---|
 | sealing, on each node | 120 | 128 | SHA-256, 70 to 80%. A second thread joins when it is behind. |
-| each replicator | 88 | 125 | The cipher, 34 to 44%, and the kernel, 30 to 38%. Two fifths of the kernel's part zeroes new pages. |
+| each replicator | 88 | 125 | The cipher, 34 to 44%, and the kernel, 30 to 38%. The kernel's largest single part, a seventh, zeroes new pages. |
 | the sequencer | 95 | 117 | Fetching from the lanes and writing cold memory, about 35%. The client table has 20 to 25%. |
 | a follower's second receiver | 80 | 97 | The cipher, 41 to 49%, and the kernel, 20%. |
 | a follower's consensus thread | 55 | 76 | |
@@ -44,7 +44,7 @@ Now a gateway with its own connection offers all that is due in one turn, and th
 | 400 sockets at 2M | 0.25 / 1.06 | 0.24 / 0.98 |
 | 400 sockets at 8M, how late the generator was | 0.17 / 342 | 0.04 / 3.4, over 60 s |
 
-The later runs also had an early form of the wider windows for busy gateways, and the last two trials below. **A wrong guess:** the first division of work assumed that a loader gathers for 1 ms. Light gateways have nothing to gather, so their loader was overloaded, and one run had a p99 of 50.
+The later runs also had an early form of the wider windows for busy gateways, and the last two trials below; the run of 1.3 / 23 lacked the last, and the same with it had 1.1 / 50. **A wrong guess:** the first division of work assumed that a loader gathers for 1 ms. Light gateways have nothing to gather, so their loader was overloaded.
 Nearly all of the p99s above is that loader's lateness. The division now assumes 4 ms.
 
 ## What the 32 cores of Zen 5 held
@@ -87,7 +87,7 @@ That first form also kept word of commits from a live follower whose window was 
 
 ## The JDK's cipher
 
-An earlier run with it reached only 1.4M. That run had `mtu=1500`. A full datagram costs the JDK 1.7 µs on Zen 3 in a running node, against 0.66 in a micro-benchmark. On Zen 5 two thirds of its time go to making and checking objects, evenly over a dozen methods.
+An earlier run with it reached only 1.4M. That run had `mtu=1500`. A full datagram costs the JDK 1.7 µs on Zen 3 in a running node, against 0.66 in an earlier micro-benchmark on Zen 5. On Zen 5 two thirds of its time go to making and checking objects, evenly over a dozen methods.
 The leader allocates about 1 GB a second, and collects several times a second without a stall. So nothing in the public API is to be gained.
 
 | the peak on Zen 3, with only the JDK | p50 / p99 | each replicator |
