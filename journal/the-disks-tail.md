@@ -4,6 +4,8 @@
 There were three sittings on virtual machines of 32 cores (AMD EPYC) that ran nothing else. The first was quiet. In the second the host withheld 7 to 34 core-seconds
 from most runs, so its figures compare only with each other. **Nearly every figure is from one run.** Times are in µs.
 
+[A later entry](the-core-that-finishes-writes.md) follows up the core on which the kernel's worker waits.
+
 ## The stages against the roofline
 
 First sitting, at 2M msg/s from 400 sockets, before the changes below. A cell is the stage's mean among the messages near the p50 / near the p99.
