@@ -98,3 +98,9 @@ One old retry from each of 400 gateways caused no timeout in two runs. The longe
 - Slow peers were first given the 2 s that peers who lack a message get, after their own 3. That made 5, and the retry timed out instead of being called missing.
 - A fetch from the peers of a stride that expired meanwhile took its 8 s, and other retries were called missing for it. It now ends with the expiry.
 - The test of turns among keys had all its retries in three strides. One read now answered them all, and it no longer showed anything. Each retry now has a stride of its own.
+
+## The indexer's pause
+
+It slept for 50 ms, which is a small part of a lap of the default term buffers, but many laps of small ones. A stride that it misses must be read by the first search that passes it, one after another.
+`GreedyKeyTest` showed that once credit let its gateway publish faster: a retry needed five reads in a row, where it had needed two by luck. We first suspected the keys' turns, but a trace showed that the retry got each turn at once.
+The pause is now a quarter of the last lap, between 1 and 50 ms, and that retry needs three reads. The start of a burst after a silence can still be missed.

@@ -32,8 +32,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  * So that nobody starves, some reads go to the keys in turn (round robin), each for its oldest search; at the peers, all do.
  */
 public final class LookupWorker implements Worker {
-    /** A small part of the time for which the term buffers hold a stride at the highest rates. */
-    private static final long INDEXING_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MIN_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** A stride must be indexed while the term buffers hold it, so the stream may fill at most this part of them in a pause. */
+    private static final int PAUSES_PER_LAP = 4;
 
     private static final long READERS_PATIENCE_NS = TimeUnit.MINUTES.toNanos(1);
     /** In the place of a key's ID. */
@@ -76,6 +78,9 @@ public final class LookupWorker implements Worker {
     private long historyId;
     private long streamId;
     private long nextToIndex;
+    private long pauseNs = MAX_PAUSE_NS;
+    private long pacedNs;
+    private long pacedCommit;
 
     /** Since when some retry has been waiting for a read, without a break; {@link Long#MAX_VALUE} if none is. */
     private volatile long busySinceNs = Long.MAX_VALUE;
@@ -136,7 +141,7 @@ public final class LookupWorker implements Worker {
     @Override
     public long patienceNs() {
         long nowNs = node.nowNs();
-        return Math.clamp(peers.dueNs(), nowNs, nowNs + INDEXING_PAUSE_NS) - nowNs;
+        return Math.clamp(peers.dueNs(), nowNs, nowNs + pauseNs) - nowNs;
     }
 
     @Override
@@ -155,6 +160,7 @@ public final class LookupWorker implements Worker {
             nextToIndex = 0;
             waitingByKey.values().forEach(waiting -> waiting.forEach(search -> search.end(NumberSearch.Result.FAILED)));
         }
+        adjustPause(nowNs);
         int work = indexNextStride() + takeSubmitted() + takeFinishedReads(nowNs);
         if (!waitingByKey.isEmpty()) {
             dropEnded(nowNs);
@@ -167,6 +173,16 @@ public final class LookupWorker implements Worker {
 
     public void close() {
         peers.close();
+    }
+
+    private void adjustPause(long nowNs) {
+        if (nowNs - pacedNs >= pauseNs) {
+            double laps = (double) Math.max(1, terms.commit() - pacedCommit)
+                    / terms.ring().capacity();
+            pauseNs = Math.clamp((long) ((nowNs - pacedNs) / laps / PAUSES_PER_LAP), MIN_PAUSE_NS, MAX_PAUSE_NS);
+            pacedNs = nowNs;
+            pacedCommit = terms.commit();
+        }
     }
 
     /** A stride that is missed here is indexed when a search needs it. */
