@@ -117,6 +117,8 @@ class FullLinkTest {
         rig.world.runFor(2 * SECOND);
         rig.tap(datagram -> {
             if (datagram.bytes().length > PAYLOAD_BYTES
+                    && rig.cluster.memberList().voterIds().stream()
+                            .anyMatch(node -> rig.cluster.feedAddresses(node).contains(datagram.from()))
                     && Address.ip(datagram.to()) == Address.ip(audience.address(0))) {
                 served.add(datagram.to());
             }
