@@ -35,3 +35,6 @@ The three more open files were not traced.
 **Why it ended.** Chaos called it a broken promise when a reader from the start was told that its place had expired. Its messages were 209 to 240 s old, so the cluster was right.
 Chaos's own clusters are new, and their readers never meet the oldest segment as it goes. Such a reader now starts again, but only if its last message is older than the run.
 The first mend covered only the readers that follow a run, and the next run ended in its second round, as the final replays met the same edge. Both now share the rule.
+
+The third run had this release's new reading and credit. It ended after 27 minutes and eleven sound rounds. Both readers from the start had started again, so nobody had read 11 s of expired messages, and the checker called that a hole.
+It now allows a hole only among messages that are older than the run, on a cluster that is not its own and that expires. Each subscriber must still have none. **No run has yet lasted 90 minutes.**

@@ -30,16 +30,27 @@ final class Canon {
         }
     }
 
-    /** After the last {@link #add}, and before any question. */
-    void check() {
+    /**
+     * After the last {@link #add}, and before any question.
+     *
+     * @param expiringBeforeNs messages that are older than this may have expired before any subscriber reached them
+     */
+    void check(long expiringBeforeNs) {
         messages = byNumber.values().stream()
                 .sorted(Comparator.comparingLong(Delivered::number))
                 .toList();
         Map<Integer, Delivered> lastOfClient = new HashMap<>();
+        boolean isWhole = !messages.isEmpty() && messages.getFirst().number() == 1;
         Delivered before = null;
         for (Delivered message : messages) {
             if (before != null) {
-                verdict.require(message.number() == before.number() + 1, 2, "the stream has no hole", before, message);
+                if (message.number() != before.number() + 1 && message.timeNs() < expiringBeforeNs) {
+                    isWhole = false;
+                    lastOfClient.clear();
+                } else {
+                    verdict.require(
+                            message.number() == before.number() + 1, 2, "the stream has no hole", before, message);
+                }
                 verdict.require(
                         before.position() < before.nextPosition() && before.nextPosition() <= message.position(),
                         2,
@@ -51,7 +62,7 @@ final class Canon {
             Delivered namesake = byName.put(new Name(message.client(), message.seq()), message);
             verdict.require(namesake == null, 3, "a number is sequenced once", namesake, message);
             Delivered last = lastOfClient.put(message.client(), message);
-            boolean inTurn = last == null ? message.seq() == 1 || !isWhole() : message.seq() == last.seq() + 1;
+            boolean inTurn = last == null ? message.seq() == 1 || !isWhole : message.seq() == last.seq() + 1;
             verdict.require(inTurn, 3, "a client's messages keep their order", last, message);
             before = message;
         }
@@ -80,10 +91,6 @@ final class Canon {
             }
         }
         return low < messages.size() ? messages.get(low) : null;
-    }
-
-    private boolean isWhole() {
-        return messages.getFirst().number() == 1;
     }
 
     private static boolean isSame(Delivered one, Delivered other) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** Reads a record, and says which promises it breaks. */
 public final class Checker {
@@ -70,7 +71,7 @@ public final class Checker {
     }
 
     private Verdict conclude() {
-        canon.check();
+        canon.check(run.expires() && run.shared() ? TimeUnit.MILLISECONDS.toNanos(run.wallMs()) : Long.MIN_VALUE);
         verdict.require(ended && !canon.messages().isEmpty(), 5, "the run does some work, and ends", run);
         publishing.check(run);
         readings.forEach(reading -> reading.check(canon, publishing, run));
