@@ -107,3 +107,10 @@ Nodes that do not spin are still cold then, and rehearse under the load. The clu
 
 That machine's disk stalled for 4 to 9 s at a time after some 15 GB. A wiped node still caught up on it, in 40 s from about 10 GB behind. The independent stress check's `peak` case, with three nodes on that disk, took 1.2M a second and timed out a million messages.
 Its record of 86M acknowledgments was right, but the case failed, also because one closing replay found its start expired.
+
+## A copy of 28 GB
+
+On a quiet host of 32 cores, two nodes kept their logs on tmpfs, and a wiped one copied to the disk at 2M messages a second, from 16 sockets. It began 27.8 GB behind, copied at 715 MB/s, and was level after 59 s.
+Its wiping left a gap of 6 ms. Two pauses of the leader, of 300 ms, left gaps of 303 and 308 ms, as no majority remained.
+
+**That run says nothing of the p99.** The cluster took about 1.9M a second from its first seconds on, long before the copy, and the longest wait grew to 85 s. We suspect the first touch of 100 GB of a virtual machine's memory, which has slowed other runs on tmpfs.

@@ -93,6 +93,21 @@ Even at that rate from its first byte, the aim needs a start of 0.9 s. On disk i
 
 These disks recycled their files, and so never slowed. That is why the earlier build recovers too.
 
+## Later runs
+
+These had the same method, after [the changes to windows and credit](a-backlog-on-a-busy-host.md), on a quiet host. Nothing in the elections had changed. Each figure is one fault. A cut came at least 11 s after any election, so the short limit of silence had been earned.
+
+| fault | longest wait, ms | aim |
+|---|--:|--:|
+| none | 6, 7, 7 | |
+| the leader is killed | 23 | 15; 30 |
+| it is frozen | 29, 37 | 25; 40 |
+| it is cut off from sending; from receiving | 43; 38, 57 | 25; 40 |
+| a node returns after 2 s, and is ready after 4.9 s | 18 | 25; 50 |
+| all nodes are paused for 1.5 s | normal 0.78 s later, with no timeout | 1 s |
+
+So the fail-overs have not gained, and may have lost a little; there are too few to tell. The pause of all nodes overflowed the sockets by 579,000 datagrams.
+
 ## A first election of 13 s
 
 One `chaos` run, on 16 cores at a load over 100, elected its first leader after 13 s, in epoch 5. The same seed at a load of 50 took 3.6 s, and three epochs. That election needs every node, and the time includes building each of them with cold code.
