@@ -34,10 +34,10 @@ final class FairQueue implements EnvelopeQueue {
     private static final long MIN_CREDIT_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
     /**
-     * A session's round trip also has waits at its lane and its client, which the leader does not see. On a busy host they are
-     * longer than the commit. Credit for less than the round trip would lower the rate, and the rate the credit again.
+     * A session's round trip also has waits at its lane and its client, which the leader does not see. More would cover longer ones,
+     * but a gateway that had a slow cluster to itself would then accept more than it can finish once others join.
      */
-    private static final int HORIZONS_EARNED = 4;
+    private static final int HORIZONS_EARNED = 2;
 
     private static final int MIN_BURST_BYTES = 16 << 10;
     /** Keys are remembered for their tags, which matter only while they are busy. */
