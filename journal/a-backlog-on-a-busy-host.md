@@ -42,7 +42,7 @@ The simulator parts the credit from the rest. A disk takes 25 MB/s of payload, f
 |---|--:|--:|--:|--:|
 | as before | 25 | 13 to 20 | 9.7 | 12 |
 | 100 ms of a session's own rate, for all | 25 | 25 | 24 | 22 |
-| as it is now | 25 | 26 | 20 | 25 |
+| four horizons and two round trips | 25 | 26 | 20 | 25 |
 
 The crowd ran on 32 cores, with 2,500 subscribers, 400 sockets, a stall of one subscriber and a pause of the leader, for 14 s. The builds alternated, with the same generator. The host withheld between half a core and six.
 
@@ -68,6 +68,10 @@ So wider windows do overflow more. With a fault every 5 s, on a busier host, no 
 
 **We closed slow-5 by mistake.** Its test passed on all 16 seeds, where five had fallen short. An independent reader ran 40, and six fell short, so it is open again, and its test has 40.
 That reader also found that a session which took a closed one's slot never got a wide window while it had a backlog. It now inherits the slot's loan, and a loan that cannot be taken back is passed over.
+
+**Two tests that we had not run failed later.** With credit for four horizons, `LongOverloadTest` had 5,056 timeouts: the first gateways had accepted more than they could finish once a hundred others had joined.
+With a cap of 100 ms it had 12, and with two horizons none, on three seeds. So it is two again, and the two round trips are what is new. **The figures above are of four horizons, and were not measured again.**
+The wide window of a relay's trunk also overflowed the lane's socket on a short path, so a trunk now gets one only on a long path.
 
 ## Designs
 
@@ -104,6 +108,8 @@ The first host withheld 30 to 55% of its cores under load, and the second 1 to 3
 
 The results follow the cores that were withheld more than the builds. In every run the first failure came 3 to 7 s into the load. The host then had 30 to 70 threads that wanted a core, and spent a quarter of its time in the kernel.
 Nodes that do not spin are still cold then, and rehearse under the load. The cluster took 250 to 450 MB/s in those seconds whatever its credit, against 275 offered.
+
+So slow-14 and slow-3 stay open. The audit itself was not run at the peak on these changes.
 
 That machine's disk stalled for 4 to 9 s at a time after some 15 GB. A wiped node still caught up on it, in 40 s from about 10 GB behind. The independent stress check's `peak` case, with three nodes on that disk, took 1.2M a second and timed out a million messages.
 Its record of 86M acknowledgments was right, but the case failed, also because one closing replay found its start expired.
