@@ -25,3 +25,13 @@ A tag is 4 bytes for a frame of 144, so a reader scans 8 MB a second in place of
 The picks are laid out as whole batches with `SKIPPED` frames, as a source's extracts are. So the cursor did not change, and numbers, bookmarks and notices are the same code's.
 
 The first random simulations used the index 3 times in 60 seeds: a filtered reader was seldom beside a relay with a key for shared memory. With a reader that is put there, it is 7,000 times in 150.
+
+## What it gains
+
+500 processes took 21.3 cores, or 0.043 each against 0.17, together with [the longer naps](naps.md). That is at the limit above, and nearly half of it is wake-ups.
+The relay's receiving thread takes 0.38 of a core with the index, where it had taken about 0.3.
+
+The first version tested each tag with a branch, and each run waited for its record, its page table, its entries and its messages in turn. Choosing took a fifth of a reader's time.
+The scan now has no branch that depends on a tag, and a reader touches the records of 16 runs ahead, and then all of a run's messages, before it copies any. We did not time those two apart.
+
+**Left.** Nodes and sweeps keep no index, so a reader that is beyond the relay's ring pays the old price while it catches up. A sweep's thread would have been about 15% slower for every rider.

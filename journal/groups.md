@@ -129,3 +129,27 @@ One group of 300 at the peak, with 50 that joined 1 to 2.8 s back, four times in
 | one search begins in a poll, and searches get only spare time | 32 | 18; 13; 11 |
 
 With no joiners that wait was 2 to 12 ms. What is left the first time is loading classes.
+
+## A cheaper delivery
+
+At full size a topic's delivery took 27 ns, against the prototype's 5. One thread with 310 or 410 members of ten topics and a handler that hashes, on a loaded EPYC of family 26. Cells are ns for a message of the stream, in the best half-percent of the rounds.
+Runs differed by a tenth, so only figures in one row compare.
+
+| change | before | after | kept |
+|---|--:|--:|---|
+| A topic below 65,536 indexes an array, and its list is not copied | 126 to 134 | 117 to 124 | yes |
+| A member's hot fields in a superclass, so in two cache lines and not three | 144 to 161 | 131 to 151 | no: the next gains more. It was not committed. |
+| Handlers and bookmarks in arrays by slot; a closed member raises a flag, and is not asked | 142 to 152 | 132 to 134 | yes |
+| One loop for a message's members, with the handler inlined | 128 to 141 | 123 to 132 | yes |
+| A group of blocks alone is not called for each message (one member) | 18 | 16 | yes |
+
+**What is left.** We read the compiled code before the last of those changes. A delivery was about 225 instructions, of which 140 were the benchmark's handler, and a message cost 30 ns before its first delivery.
+The 32 "cores" of our hosts behave as 16 with two threads each, so a full host runs those instructions 1.65 times slower. That leaves 35 to 40 ns at full size on an EPYC of family 25. The prototype's 5 ns are out of reach for a call that checks staleness, keeps a bookmark and can be taken over.
+
+**The checksum of blocks is at its limit.** Alone, a thread sums 55 GB/s from blocks of 16 KiB, 46 from 4 or 32 KiB, and 50 from 128 KiB; alignment changes nothing. With 16 busy threads every size gives 36 to 38, and the slowest thread 26.
+So the 5 ns against 2.7 is two threads sharing one multiplier, and not the caches. Without AVX-512 the JDK gives 24 GB/s however busy the host is.
+
+**We found no sign that a replay is dearer than live reading.** In a profile of groups that rode a sweep after a freeze of 2 s, no code of the sweep's own reached half a percent. They read at 1.3 times the stream's rate, having been about 70% busy. So a group that never returns has no time to spare.
+
+**A lone subscriber is still not a group of one.** That took 32 ns for each message of the stream, twice a lone subscriber's. The two share the reader, the cursor and the index, and `GroupReader` holds only what members need. So there was little to delete:
+giving the place one owner, in place of callbacks among three classes, saved 80 lines.
