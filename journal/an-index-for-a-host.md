@@ -35,3 +35,14 @@ The first version tested each tag with a branch, and each run waited for its rec
 The scan now has no branch that depends on a tag, and a reader touches the records of 16 runs ahead, and then all of a run's messages, before it copies any. We did not time those two apart.
 
 **Left.** Nodes and sweeps keep no index, so a reader that is beyond the relay's ring pays the old price while it catches up. A sweep's thread would have been about 15% slower for every rider.
+
+**By itself the index gains less than we expected.** 80 readers on 20 cores of a quiet EPYC of family 25, at the peak, in one run of each:
+
+| | readers' cores | waiting for a core | wake-ups a second | delivery p50; p99, ms | the relay's thread |
+|---|--:|--:|--:|--:|--:|
+| neither | 16.0 | 40.9 | 339,000 | 2.0; 8.7 | 0.35 |
+| the index | 15.9 | 38.1 | 422,000 | 1.9; 6.7 | 0.47 |
+| the longer naps | 13.0 | 13.8 | 212,000 | 1.8; 9.1 | 0.37 |
+| both | 11.7 | 11.0 | 280,000 | 1.6; 5.6 | 0.49 |
+
+Readers spend what it saves on more wake-ups, until the host is full. So its worth shows only at the limit, and we did not run 500 without it.

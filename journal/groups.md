@@ -143,6 +143,8 @@ Runs differed by a tenth, so only figures in one row compare.
 | One loop for a message's members, with the handler inlined | 128 to 141 | 123 to 132 | yes |
 | A group of blocks alone is not called for each message (one member) | 18 | 16 | yes |
 
+All of them together, on a quiet EPYC of family 25, took a message with 410 members from 289 to 209 ns with four such threads, and from 416 to 336 with 28. That is about 29 and 21 ns a delivery, or 42 and 34.
+
 **What is left.** We read the compiled code before the last of those changes. A delivery was about 225 instructions, of which 140 were the benchmark's handler, and a message cost 30 ns before its first delivery.
 The 32 "cores" of our hosts behave as 16 with two threads each, so a full host runs those instructions 1.65 times slower. That leaves 35 to 40 ns at full size on an EPYC of family 25. The prototype's 5 ns are out of reach for a call that checks staleness, keeps a bookmark and can be taken over.
 

@@ -23,3 +23,12 @@ A wake-up on a crowded host cost about 25 µs, and not the 5 to 8 that we had as
 | 500 on 24 | 440 to 510 | 0.043 |
 
 So a reader costs less as the host fills, and the price is delay: with 500, a delivery's median was 2 to 3 ms more than an acknowledgment's.
+
+By itself the change took four readers of the whole stream from 1.34 cores to 0.86 at the peak; [the index's entry](an-index-for-a-host.md#what-it-gains) has that table. On a quiet host, in one run of each, a delivery's p50 and p99 were:
+
+| messages a second | before, µs | after |
+|---|--:|--:|
+| 2,000 | 107; 852 | 105; 833 |
+| 100,000 | 79; 245 | 93; 323 |
+
+At 100,000 the rule gives the same nap as before, and the wake-ups were as many, so that difference may be noise. We did not repeat it.

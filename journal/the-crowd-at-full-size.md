@@ -97,3 +97,31 @@ The readers' compilers also took three cores, as code for replays ran for the fi
 
 **The question for a borrowed machine.** With [the index](an-index-for-a-host.md), [longer naps](naps.md), cheaper groups, wider windows and more feeding threads, do 5,000 subscribers, 2,000 of the whole stream, and 500 processes now keep up for a minute, through the faults?
 Each needs 32 cores that do nothing else, for minutes, and the second needs AVX-512. The quiet machines that we could have for a few minutes lacked that. One machine answers it.
+
+[Capacity](../docs/internals/capacity.md#at-the-peak) has the results. The machine was an EPYC of family 25 with AVX-512. We kept it for an hour, and changed the cases' settings between runs, on builds that differed a little. These are the runs that are not in that table:
+
+| run | what happened | why |
+|---|---|---|
+| 5,000 on disk, on a host without AVX-512, with the old build and the new | The cluster took 1.6M a second, and the groups fell behind. | Probably the one disk; and 12 groups were 77% busy. |
+| 2,000 of blocks on that host | 2.2 billion deliveries a second, and all fell behind. | The checksum. |
+| 500 processes on that host, with 75 s of warm-up | It had not ended after 230 s. | Not traced. |
+| 5,000 with faults, in 16 groups on 14 cores, with two spare segments | Most were behind from the warm-up on, and the place of 623 expired. | The groups were 85% busy, and the host withheld 3 cores. |
+| 2,000 of blocks with two spare segments, for 12 s | None fell behind, but the cluster took 1.5M a second. | Probably the first touch of each segment on tmpfs. Later runs have 16 spares or more. |
+| 1,500 with faults, and one lane; two lanes | After the leader's death the relays got 70%; three of them got 85%. | A node has as many feeding threads as lanes. With three it still happened twice in three runs, with cores idle. Our guess is that relays which arrive together share one thread. |
+
+**Where the time goes,** in cores, from the kernel's accounts. Cells are running; waiting for a core.
+
+| | 5,000 of ten topics | 2,000 of blocks | 500 processes |
+|---|--:|--:|--:|
+| subscribers | 10.2; 0.3 | 22.5; 0.7 | 21.3; 77.5 |
+| their limit | 1.5, by the prototype | 21, at 27.8 GB/s a core | |
+| witnesses | 1.4; 2.2 | 1.1; 2.0 | |
+| relays | 1.3; 0.8 | 0.7; 0.6 | 0.4; 0.2 |
+| nodes | 6.7; 6.0 | 4.0; 5.3 | 4.5; 3.1 |
+| the load generator | 3.7; 1.2 | 1.0; 0 | 1.0; 0 |
+
+With 5,000, an acknowledgment's p99 was 24 ms, and no stage stood out: 7 ms before the library took a message, 8 on the way in, 6 in the queue, 6 until its release and 11 on the way back. With four subscribers each was under 0.7. The nodes, the gateways and the relays shared 16 cores.
+
+**What stands in the way.** 2,000 checksums are within a tenth of this host's limit, which leaves 8 cores for all else and nothing for catching up. A relay's restart then starves the cluster. That job needs a second host.
+With 5,000, a group is 65% busy on average, but some were far slower than others, and a group that is nearly full takes half a minute to make up two seconds. We did not find whether that is the core's other thread or the compiler.
+We did not run the crowd on separate hosts.
