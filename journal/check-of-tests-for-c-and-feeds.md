@@ -19,6 +19,7 @@ It ran only single tests in the simulator, to settle a suspicion.
 | `Wiretap` | `Supply` and `Extract` may be jumbo frames, as `Replicate` may. | Looser, as the product now sends them. It would no longer notice a jumbo frame to a multicast group. |
 | `UdpPipeTest` | It no longer waits for the pipe to ask for a wide window. | That method is gone. The limits stay, and `BacklogTest` has the decision. |
 | Chaos's readers from the start | One starts again if its place expires among messages that predate the run. | Looser, with cause. The next reader owes the same end, and an expiry still fails a run that allows none. Nothing checks that those old messages were due to expire. |
+| Chaos's `Canon` | On a shared cluster that expires, all readers together may have a hole, if the message after it predates the run. | Looser, with cause. None of the run's own messages can lie in it, and each reader must still have none. |
 | `FullLinkTest`, after a failure | Only a feed's datagram shows that a reader is served. | Stricter. A status answer had counted as a 25th reader, and could have stood in for one that had stopped. |
 | `FeedPathTest`, which is new, after a failure | A cycle is charged 900 µs instead of 400. | The first figure could not have halved the turns. With the pacing taken out, the present form fails: 3,480 extracts against a limit of 1,891. |
 | The simulator's `Reader`, `ExpiryBesideForkTest`, `GroupAfterLossTest`, `UnservedReaderTest`, `WorkerThreadTest`, the lint | More cases. | Stricter. |
