@@ -133,3 +133,19 @@ This is all of 0.3.0 with libgcrypt against f74c9c26, alternately, by `kestrel b
 | p50, µs | 1,080; 926; 1,015 | 1,607; 927; 901 |
 | p99, µs | 4,715; 2,535; 3,490 | 6,566; 2,599; 2,435 |
 | longest wait with `--fault 2s:kill-leader`, ms | 23; 26; 22 | 32; 42; 22 |
+
+## The cipher by itself, with jumbo frames
+
+A throw-away build of 08f804869 set `Encryption.SINCE_VERSION` to 10, so that all its traffic had the old tag. It took turns with 08f804869 on 32 cores without AVX-512.
+*Peak* had `--warmup 10s --seconds 5`, and *highest* `--rate 10000000 --sockets 8 --subscribers 1 --warmup 3s --seconds 3` on tmpfs. The host withheld cores in every run, so the last column matters.
+
+| round | build | peak, p50 / p99 in ms | highest, M a second | core-seconds withheld |
+|---|---|--:|--:|--:|
+| 1 | the old tag | 6.8 / 31.6 | 3.99 | 114 |
+| | encrypted | 4.3 / 15.9 | 4.30 | 67 |
+| 2 | the old tag | 3.5 / 15.5 | 5.07 | 67 |
+| | encrypted | 1.38 / 7.2 | 5.59 | 14 |
+| 3 | the old tag | 1.31 / 5.4 | 4.95 | 22 |
+| | encrypted | 1.40 / 5.4 | 4.65 | 23 |
+
+Only the third pair had like conditions. There encryption cost 7% of the p50, 1% of the p99 and 6% of the highest rate. So the loss of 25 to 40% is no longer seen, but one pair cannot settle an aim of 5%. A relay's sending rate was not compared.

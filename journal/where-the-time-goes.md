@@ -128,3 +128,35 @@ So an acknowledgment is at 1.7 times the limit typically, and 3.3 times in the s
 **That is what stands in the way:** our writes have a longer tail than the floor's, and we have not found why.
 
 A run on a host that withheld cores had suggested that the long pace made tmpfs and relays worse. On a quiet host it does not. But time that a host withholds counts as a busy lane, and so lengthens the pace.
+
+## With a relay's index, jumbo feeds and wide windows
+
+**The acknowledgment,** at the peak on disk with four subscribers, at 08f804869 on a quiet host. The load generator is a newer one, so the totals do not compare with those above.
+The median of three runs was 0.89 / 2.3 ms against the floor's 0.63 / 1.03, which is 1.4 and 2.3 times the limit. These stages are of the best run, 0.76 / 2.1, in µs.
+
+| stage | typical | slowest 1% | the message is |
+|---|--:|--:|---|
+| before the library takes it | 19 | 147 | waiting for its loader |
+| in the gateway, and on the way to a lane | 120 | 326 | waiting for its gateway's pace |
+| until it has a position | 34 | 130 | computed on |
+| to the follower, and its report back | 35 | 85 | sent |
+| for the write before | 178 | 535 | waiting for the disk |
+| written and synced | 282 | 566 | on disk |
+| answered | 89 | 383 | sent, and waiting for its loader |
+
+The disk has 61% of a typical message, and 51% of the slowest. [One cause of its tail](the-core-that-finishes-writes.md) was our own hashing, and was worth about a tenth of the p99. The rest is spread over every stage.
+
+**The full size** now holds without faults. [The crowd's entry](the-crowd-at-full-size.md#the-second-attempt) has each thread.
+
+| | cores | limit | over the limit | what stands in the way |
+|---|--:|--:|--:|---|
+| 2,000 of the whole stream | 22.5 | 21 | 1.07x | The checksums leave no core for catching up. It needs a second host. |
+| 5,000 of ten topics | 10.2 | 1.5 | 7x | A delivery costs 21 to 34 ns. The acknowledgments' p99 is 20 to 24 ms, as nodes and gateways wait for cores. |
+| 250 sockets of their own | about 1,000 ns a delivery | 355 | 2.8x | [Cache misses](sockets-of-their-own.md) in the relay, and the kernel. |
+| the highest rate | 88 to 125 ns a message in each of three threads | 83, for 12M | | [They fill together](the-ceiling.md), so no one change raises it. |
+
+### Low margins
+
+Six tests of the simulator failed when these changes first met. Three were real: a relay's wider trunk overflowed a lane's socket, which failed two, and too much credit timed out gateways that joined. Two showed older waste that a shift of timing had exposed, and one had a wrong tap.
+`SecondSiteTest`'s ratio of p99s, which must stay under 1.25, was 1.00 to 1.25 over eight seeds before and 1.06 to 1.20 after. Any change of timing can therefore fail it.
+`ListOfStoresIT` once found none of its 32 messages in the first object, on a host with a load of 90. It had not looked at their outcomes, and now does. The cause is not known.

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
+import io.kestrel.client.Outcome;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -78,7 +79,7 @@ class ListOfStoresIT {
             byte[][] messages = new byte[32][16 << 10];
             for (byte[] message : messages) {
                 random.nextBytes(message);
-                gateway.publish(message);
+                assertThat(gateway.publish(message)).isInstanceOf(Outcome.Sequenced.class);
             }
             publish(cluster, 1, 14);
             List<Entry> stream = cluster.replay();
