@@ -120,3 +120,8 @@ On a quiet host of 32 cores, two nodes kept their logs on tmpfs, and a wiped one
 Its wiping left a gap of 6 ms. Two pauses of the leader, of 300 ms, left gaps of 303 and 308 ms, as no majority remained.
 
 **That run says nothing of the p99.** The cluster took about 1.9M a second from its first seconds on, long before the copy, and the longest wait grew to 85 s. We suspect the first touch of 100 GB of a virtual machine's memory, which has slowed other runs on tmpfs.
+
+## Was the copy's run a regression?
+
+That run took only 1.9M a second from its start. So c2a8f16f and 3c0c0e3d6 took turns on a quiet host, with `--rate 2000000 --sockets 16 --set lanes=2 --warmup 8s --seconds 5` on tmpfs.
+Both held the rate three times. The p99 was 0.50 to 0.57 ms before, and 0.43 to 0.55 after, each with its own load generator. That shows no regression without a copy, and leaves the slow run unexplained.
