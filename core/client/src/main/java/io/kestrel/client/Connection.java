@@ -1,8 +1,6 @@
 package io.kestrel.client;
 
-import io.kestrel.client.publish.LivenessProber;
 import io.kestrel.client.publish.NodeSession;
-import io.kestrel.client.publish.UplinkLimit;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Grant;
@@ -38,7 +36,6 @@ import org.agrona.concurrent.NanoClock;
  * }</pre>
  */
 public final class Connection implements AutoCloseable {
-    private static final long AGAIN_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long SHARED_MEMORY_POLL_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
     /**
@@ -51,17 +48,13 @@ public final class Connection implements AutoCloseable {
 
     final CloseGuard guard;
     final RequestTracker requests;
-
-    /** What each attempt asks for. A leader of version 8 ignores it, so a test clears it to meet such a leader. */
-    long attemptFlags = Request.TAKES_LOOKING_UP;
+    final AttemptSender attempts;
 
     private final NanoClock clock;
     private final Socket socket;
     private final MemberSessions members;
-    private final UplinkLimit uplink;
     private final PresenceSender presence;
     private final KnownLeader leader = new KnownLeader();
-    private final LivenessProber prober = new LivenessProber();
     private final Socket.Listener receiver = this::onDatagram;
     private final int maxPayloadBytes;
     private final Grant grant;
@@ -71,11 +64,7 @@ public final class Connection implements AutoCloseable {
     private NodeSession[] lines = {};
 
     private boolean haveMembersChanged;
-    private long nowNs;
     private long dueNs = Long.MIN_VALUE;
-    private long attempt;
-    private long beginDueNs = Long.MAX_VALUE;
-    private boolean begun;
     private boolean polling;
     private boolean closed;
     private volatile boolean isAbandoned;
@@ -90,7 +79,7 @@ public final class Connection implements AutoCloseable {
         this.writeLimit = key.grant().writeLimit();
         this.requests = new RequestTracker(host, key.grant(), options, maxPayloadBytes);
         this.presence = new PresenceSender(wire, socket, requests.publishers.all, leader, clock.nanoTime());
-        this.uplink = new UplinkLimit(options.timeoutNs());
+        this.attempts = new AttemptSender(requests, leader, options.timeoutNs());
         this.members = new MemberSessions(host, cluster, key, options.via(), wire, socket);
         followMembers();
     }
@@ -162,7 +151,7 @@ public final class Connection implements AutoCloseable {
         } catch (Throwable thrown) {
             // A listener may have broken off a run of answers, and the next would be taken for the rest of it.
             // One in another language, such as Kotlin, can throw a checked exception.
-            beginAgain(atNs);
+            attempts.beginAgain(atNs);
             touch();
             throw thrown;
         } finally {
@@ -171,7 +160,6 @@ public final class Connection implements AutoCloseable {
     }
 
     private int cycle(long atNs) {
-        nowNs = atNs;
         requests.nowNs = atNs;
         int work = socket.receive(receiver);
         if (work == 0 && atNs < dueNs && !hasWorkInMemory()) {
@@ -196,9 +184,8 @@ public final class Connection implements AutoCloseable {
             return work;
         }
         requests.attend();
-        work += sendRequests();
-        long probeDueNs = prober.probeIfOverdue(requests.outbox, lines, leader.line, atNs);
-        long nextNs = Math.min(Math.min(requests.deadlineNs(), probeDueNs), Math.max(beginDueNs, atNs + 1));
+        work += attempts.send(atNs);
+        long nextNs = Math.min(attempts.probeIfOverdue(lines, atNs), requests.deadlineNs());
         for (NodeSession line : lines) {
             if (line.session() != null && line.handshake.isChallenged()) {
                 // The next Hello ends the present session, and a report that followed it would be dropped.
@@ -292,7 +279,9 @@ public final class Connection implements AutoCloseable {
 
     /** Null unless this client cannot understand a node, or insists on shared memory and has none with the last node that said it leads. */
     String whyLeaderIsOutOfReach() {
-        return leader.whyOutOfReach(lines, nowNs).or(this::versionMismatch).orElse(null);
+        return leader.whyOutOfReach(lines, requests.nowNs)
+                .or(this::versionMismatch)
+                .orElse(null);
     }
 
     private Publisher open(int client, boolean twin, Publisher.Listener listener) {
@@ -317,7 +306,7 @@ public final class Connection implements AutoCloseable {
 
     /** Whether the leader has just said that it has no room for this connection. */
     boolean isRefusedAPlace() {
-        return members.isRefusedAPlace(nowNs);
+        return members.isRefusedAPlace(requests.nowNs);
     }
 
     /** Called while a request is past its timeout. Only a node can say that the key is revoked, and it does so only once that is committed. */
@@ -405,7 +394,7 @@ public final class Connection implements AutoCloseable {
             return false;
         }
         for (NodeSession line : lines) {
-            if ((line == leader.line || prober.isOverdue())
+            if ((line == leader.line || attempts.isOverdue())
                     && line.answers() != null
                     && line.answers().readable() > 0) {
                 return true;
@@ -419,7 +408,7 @@ public final class Connection implements AutoCloseable {
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
-        members.onDatagram(buffer, offset, length, leader.epoch, nowNs);
+        members.onDatagram(buffer, offset, length, leader.epoch, requests.nowNs);
     }
 
     private int readAnswers(NodeSession line) {
@@ -444,7 +433,7 @@ public final class Connection implements AutoCloseable {
                 // A majority follows a leader of an earlier epoch, so the nodes were rolled back.
                 leader.startOver(lines);
             } else if (pipe == leader.pipe) {
-                onAnswer(kind, answered, value);
+                attempts.onAnswer(kind, answered, value, requests.nowNs);
             }
         }
         return count;
@@ -462,61 +451,8 @@ public final class Connection implements AutoCloseable {
             presence.onNewLeader();
         }
         if (change != KnownLeader.Change.NONE) {
-            requests.credit.onNewSession(nowNs);
-            beginAgain(nowNs);
+            requests.credit.onNewSession(requests.nowNs);
+            attempts.beginAgain(requests.nowNs);
         }
-    }
-
-    private void onAnswer(Answer kind, int count, long value) {
-        if (kind == Answer.CREDIT) {
-            requests.credit.onGranted(value);
-        } else if (kind == Answer.BEGUN) {
-            begun = value == attempt;
-        } else if (begun && kind == Answer.AGAIN) {
-            requests.onAgain(value);
-            beginAgain(nowNs + AGAIN_NS);
-        } else if (begun) {
-            leader.keepToStream();
-            prober.onAnswer(nowNs);
-            uplink.onAnswer(requests.waitedNs());
-            requests.onAnswer(kind, count, value);
-        }
-    }
-
-    private void beginAgain(long atNs) {
-        attempt++;
-        begun = false;
-        beginDueNs = atNs;
-        requests.resendAll();
-        uplink.restart();
-    }
-
-    private int sendRequests() {
-        if (!requests.outbox.awaitsAnswer() && beginDueNs == Long.MAX_VALUE && leader.line != null && begun) {
-            prober.waitFrom(nowNs);
-        }
-        if (leader.line == null || leader.line.pipe() != leader.pipe || leader.pipe == null) {
-            return 0;
-        }
-        if (beginDueNs != Long.MAX_VALUE) {
-            if (nowNs < beginDueNs) {
-                return 0;
-            }
-            if (leader.pipe.writable() < Request.HEADER_BYTES) {
-                beginDueNs = nowNs + AGAIN_NS;
-                return 0;
-            }
-            long at = leader.pipe.written();
-            Request.putHeader(leader.pipe.out(), at, Request.BEGIN, leader.epoch, attempt, attemptFlags, 0);
-            leader.pipe.write(Request.HEADER_BYTES);
-            beginDueNs = Long.MAX_VALUE;
-            prober.waitFrom(nowNs);
-        }
-        int count = requests.sendInto(leader.pipe);
-        int inPipeBytes = leader.pipe.out().capacity() - leader.pipe.writable();
-        uplink.poll(leader.pipe.written() - inPipeBytes, inPipeBytes + requests.outbox.unsentBytes(), nowNs);
-        requests.credit.limitTo(uplink.bytes());
-        requests.relaxCut(uplink.roundTripNs());
-        return count;
     }
 }

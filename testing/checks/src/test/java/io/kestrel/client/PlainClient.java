@@ -153,7 +153,7 @@ public final class PlainClient {
 
     /** Has every leader answer that connection as one of version 8 would. */
     public static void meetOlderLeaders(Connection connection) {
-        connection.attemptFlags = 0;
+        connection.attempts.flags = 0;
     }
 
     /** What {@link Subscription#lastNumber} and {@link Kestrel#messageCount} rest on. */
