@@ -37,6 +37,12 @@ final class MessageCopy {
         return new MessageCopy(Request.seq(ring, request), topic, bytes);
     }
 
+    static MessageCopy of(long seq, long topic, DirectBuffer buffer, int offset, int length) {
+        byte[] bytes = new byte[length];
+        buffer.getBytes(offset, bytes);
+        return new MessageCopy(seq, topic, bytes);
+    }
+
     /** Precedes every message with that number. */
     static MessageCopy before(long seq) {
         return new MessageCopy(seq, Long.MIN_VALUE, null);

@@ -63,7 +63,7 @@ final class MessageSettler {
             copy = isKept ? window.keep(MessageCopy.of(ring, at)) : MessageCopy.of(ring, at);
         }
         if (isLate) {
-            lateAnswers.add(window, copy, value);
+            lateAnswers.add(publisher.serial, copy, value);
         } else if (isOwed && isUndecided) {
             publisher.outcomes.awaitResend(copy, (flags & Outbox.NEW) != 0, outbox.firstDeadlineNs());
         } else if (freesNumber) {
@@ -90,7 +90,7 @@ final class MessageSettler {
 
     /** A request that was passed over is a duplicate by a late answer, or else is kept like one that is looked up. */
     void settleSkipped(Publisher publisher, long nowNs) {
-        long position = lateAnswers.take(publisher.window, MessageCopy.of(ring, outbox.first()));
+        long position = lateAnswers.take(publisher.serial, MessageCopy.of(ring, outbox.first()));
         if (position == LateAnswers.NONE || publisher.precedesLoss() || publisher.state() == Publisher.State.LOST) {
             settle(publisher, Answer.LOOKING_UP, 0, nowNs);
         } else {

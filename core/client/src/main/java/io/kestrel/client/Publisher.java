@@ -79,6 +79,9 @@ public final class Publisher {
     /** Names it in the outbox, while it is in the {@link PublisherTable}. */
     int key = NO_KEY;
 
+    /** Unlike the key, this is never another publisher's on the connection. */
+    long serial;
+
     long wantedTimeNs = NO_TIME;
     long openedInHistory;
     boolean foundClientTableFull;
@@ -245,7 +248,7 @@ public final class Publisher {
 
     /** Reports the oldest offer that has had no outcome, which is that message, before its deadline. */
     void timeOutOldest(MessageCopy message) {
-        connection.requests.lateAnswers.add(window, message, LateAnswers.NONE);
+        connection.requests.lateAnswers.add(serial, message, LateAnswers.NONE);
         attend();
         outcomes.timeOutOldest(message.seq);
     }

@@ -49,6 +49,7 @@ final class RequestTracker {
     private final UnsafeBuffer view = new UnsafeBuffer();
 
     private long looksUpUntilNs = Long.MIN_VALUE;
+    private long opened;
 
     /** The time of the last poll, which the connection sets. */
     long nowNs;
@@ -60,8 +61,8 @@ final class RequestTracker {
         this.timeoutNs = Math.min(options.timeoutNs(), Long.MAX_VALUE / 4);
         this.ring = new Ring(host.memory().allocate(options.outboxBytes()));
         this.outbox = new Outbox(ring);
-        // A copy weighs a little more than its entry, and all of the outbox may time out.
-        this.lateAnswers = new LateAnswers(2L * options.outboxBytes());
+        // All of the outbox may time out, and no entry is smaller than this.
+        this.lateAnswers = new LateAnswers(options.outboxBytes() / Request.bytes(Long.BYTES));
         this.messages = new MessageSettler(outbox, ring, credit, lateAnswers);
         this.openings = new OpenRequests(outbox, ring, host.clock(), grant, timeoutNs, publishers);
         this.commands = new CommandRequests(outbox, ring, host.clock(), grant, timeoutNs);
@@ -98,6 +99,7 @@ final class RequestTracker {
         requireMayPublish(grant, publisher.client());
         requireRoomForControl(outbox);
         publisher.token = publisher.opening.tokenFrom(host.random().nextLong());
+        publisher.serial = ++opened;
         publishers.add(publisher);
         openings.add(publisher, Open.NO_TICKET);
     }
@@ -106,7 +108,7 @@ final class RequestTracker {
     boolean offer(
             Publisher owner, long seq, boolean overdraws, long topic, DirectBuffer bytes, int offset, int length) {
         SequenceWindow window = owner.window;
-        if (window.wasOffered(seq) && lateAnswers.has(window, seq, topic, bytes, offset, length)) {
+        if (window.wasOffered(seq) && !lateAnswers.isEmpty() && lateAnswers.has(owner.serial, MessageCopy.of(seq, topic, bytes, offset, length))) {
             // The retry only takes its turn among the outcomes, by when its first copy has been answered.
             return !window.isDraining() && add(owner, seq, Outbox.SKIPPED, false, topic, bytes, offset, length) >= 0;
         }
@@ -357,7 +359,7 @@ final class RequestTracker {
             boolean isOffer = Request.isMessage(Request.type(ring, at)) && (outbox.flags(at) & Outbox.RESENT) == 0;
             if (isOffer && ownerOf(at).outcomes.claimTurn()) {
                 if (failure == Failure.TIMED_OUT) {
-                    lateAnswers.add(ownerOf(at).window, MessageCopy.of(ring, at), LateAnswers.NONE);
+                    lateAnswers.add(ownerOf(at).serial, MessageCopy.of(ring, at), LateAnswers.NONE);
                 }
                 ownerOf(at).outcomes.report(Request.seq(ring, at), failure, 0, false);
             }
