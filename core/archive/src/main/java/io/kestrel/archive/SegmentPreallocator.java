@@ -12,12 +12,16 @@ import org.slf4j.LoggerFactory;
  * Has the next segments' files ready before the writer needs them. A sync into blocks that were written before costs
  * about half of one into fresh blocks, so an expired file is best, and one filled with zeros next. But filling doubles
  * the disk's work, so a busy log gets files that are only reserved.
+ *
+ * <p>Even reserving can take as long as the peak takes to fill the file. So a file is made early, under no lock, and belongs to
+ * no segment until it is ready. A writer that has run out makes its own meanwhile: see journal/slow-new-files.md.
  */
 public final class SegmentPreallocator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentPreallocator.class);
     private static final String FILLING = "spare.partial";
     private static final int CHUNK_BYTES = 64 << 10;
     private static final long BUSY_BYTES_PER_SECOND = 40 << 20;
+    private static final long BUSY_LEAD_SECONDS = 1;
     private static final long MIN_CHUNK_GAP_NS = TimeUnit.MICROSECONDS.toNanos(100);
     private static final long MAX_CHUNK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -59,7 +63,7 @@ public final class SegmentPreallocator implements AutoCloseable {
     public void prepareFirst() {
         try {
             while (!segments.files().has(0) && isAffordable()) {
-                fill(0);
+                advance(0, segmentBytes);
             }
         } catch (UncheckedIOException e) {
             LOG.warn("Cannot prepare the first segment: {}", e.getMessage());
@@ -113,12 +117,15 @@ public final class SegmentPreallocator implements AutoCloseable {
         if (segments.files().recycleAs(wanted)) {
             return 0;
         }
-        boolean urgent = wanted > current && wanted - durable < segmentBytes / 2;
-        boolean affordable = isAffordable();
-        if (urgent && affordable) {
-            segments.files().openOrCreate(wanted).close();
-        } else if (affordable && bytesPerSecond < BUSY_BYTES_PER_SECOND && diskHasTime.getAsBoolean()) {
-            fill(wanted);
+        boolean isBusy = bytesPerSecond >= BUSY_BYTES_PER_SECOND;
+        long leadBytes = Math.max(segmentBytes / 2, isBusy ? bytesPerSecond * BUSY_LEAD_SECONDS : 0);
+        if (!isAffordable()) {
+            discard();
+        } else if (wanted > current && wanted - durable < leadBytes) {
+            advance(wanted, 0);
+            return 0;
+        } else if (!isBusy && diskHasTime.getAsBoolean()) {
+            advance(wanted, segmentBytes);
             // Half as fast again as the log, in small pieces, so that few of its writes queue behind one.
             return bytesPerSecond <= 0
                     ? MIN_CHUNK_GAP_NS
@@ -132,19 +139,26 @@ public final class SegmentPreallocator implements AutoCloseable {
                 && (filling != null || disk.canCreate(2L * segmentBytes));
     }
 
-    private void fill(long segment) {
+    /** Takes one step towards a file for that segment that starts with so many zeros. */
+    private void advance(long segment, int zeroBytes) {
         if (filling == null) {
             filling = disk.create(FILLING, segmentBytes);
             filledBytes = 0;
-        }
-        if (filledBytes < segmentBytes) {
+        } else if (filledBytes < zeroBytes) {
             filling.write(filledBytes, zeros, 0, zeros.capacity());
             filledBytes += zeros.capacity();
-            return;
+        } else {
+            filling.sync();
+            if (segments.files().install(FILLING, segment)) {
+                close();
+            }
         }
-        filling.sync();
-        if (segments.files().install(FILLING, segment)) {
+    }
+
+    private void discard() {
+        if (filling != null) {
             close();
+            disk.delete(FILLING);
         }
     }
 }
