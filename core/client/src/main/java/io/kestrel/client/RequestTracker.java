@@ -223,7 +223,9 @@ final class RequestTracker {
 
     /** Reports what needs no answer: the requests that were passed over, and those whose time has run out. */
     int expire() {
-        return settleSkipped() + giveUpBefore(nowNs, Failure.TIMED_OUT);
+        int count = settleSkipped() + giveUpBefore(nowNs, Failure.TIMED_OUT);
+        credit.setOverdue(outbox.firstWasGivenUp());
+        return count;
     }
 
     /** No poll follows, so it reports every outcome before it throws what a listener threw first. */

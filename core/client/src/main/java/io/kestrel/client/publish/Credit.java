@@ -57,6 +57,7 @@ public final class Credit {
 
     private long doublesAtNs = Long.MAX_VALUE;
     private long creditBytes = grantedBytes;
+    private boolean isOverdue;
     private long unansweredBytes;
     private long virtualTime;
     /** A round lasts from one poll to the next. */
@@ -74,7 +75,7 @@ public final class Credit {
         this.maxPayloadBytes = maxPayloadBytes;
     }
 
-    /** What the leader last granted, unless the connection's own link or an earlier session's cut allows less. */
+    /** What the leader last granted, unless the connection's own link, an earlier session's cut or a timeout allows less. */
     public long bytes() {
         return creditBytes;
     }
@@ -110,6 +111,16 @@ public final class Credit {
     public void limitTo(long bytes) {
         limitBytes = bytes;
         creditBytes = Math.min(Math.min(grantedBytes, inheritedBytes), bytes);
+        creditBytes = isOverdue ? Math.min(creditBytes, Request.FIRST_CREDIT_BYTES) : creditBytes;
+    }
+
+    /**
+     * A grant stands for a cluster that answers. While the oldest request has timed out, more messages would probably time out
+     * too, and then have to be sequenced all the same, ahead of those that somebody still awaits.
+     */
+    public void setOverdue(boolean hasTimedOut) {
+        isOverdue = hasTimedOut;
+        limitTo(limitBytes);
     }
 
     /** How much more is unanswered than the credit allows. */
