@@ -76,10 +76,10 @@ final class SegmentFiles {
         }
     }
 
-    /** Gives a file the segment's name, unless the writer has got there first. */
+    /** Gives a file the segment's name, unless another thread has got there first, or the segment has expired since it was chosen. */
     boolean install(String file, long segment) {
         synchronized (segments) {
-            if (exists(segment)) {
+            if (segment < segments.oldest() || exists(segment)) {
                 return false;
             }
             disk.rename(file, Segments.name(segment));

@@ -14,11 +14,11 @@ import org.slf4j.LoggerFactory;
  * the disk's work, so a busy log gets files that are only reserved.
  *
  * <p>Even reserving can take as long as the peak takes to fill the file. So a file is made early, under no lock, and belongs to
- * no segment until it is ready. A writer that has run out makes its own meanwhile: see journal/slow-new-files.md.
+ * no segment until it is ready. A {@linkplain #helper helper}, or a writer that has run out, makes another meanwhile: see
+ * journal/slow-new-files.md.
  */
 public final class SegmentPreallocator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentPreallocator.class);
-    private static final String FILLING = "spare.partial";
     private static final int CHUNK_BYTES = 64 << 10;
     private static final long BUSY_BYTES_PER_SECOND = 40 << 20;
     private static final long BUSY_LEAD_SECONDS = 1;
@@ -27,6 +27,8 @@ public final class SegmentPreallocator implements AutoCloseable {
     private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
 
+    private final boolean isHelper;
+    private final String name;
     private final Segments segments;
     private final Disk disk;
     private final int segmentBytes;
@@ -35,6 +37,7 @@ public final class SegmentPreallocator implements AutoCloseable {
     private final UnsafeBuffer zeros;
 
     private Disk.File filling;
+    private boolean mayHaveFile;
     private int filledBytes;
     private long dueNs = Long.MIN_VALUE;
     private long sampledNs;
@@ -49,14 +52,33 @@ public final class SegmentPreallocator implements AutoCloseable {
             Memory memory,
             long durable,
             long nowNs) {
+        this(false, segments, policy, diskHasTime, memory.allocate(Math.min(CHUNK_BYTES, segments.geometry().segmentBytes())), durable, nowNs);
+    }
+
+    private SegmentPreallocator(
+            boolean isHelper,
+            Segments segments,
+            Retention.Policy policy,
+            BooleanSupplier diskHasTime,
+            UnsafeBuffer zeros,
+            long durable,
+            long nowNs) {
+        this.isHelper = isHelper;
+        this.name = isHelper ? "spare.second" : "spare.partial";
         this.segments = segments;
         this.disk = segments.disk();
         this.segmentBytes = segments.geometry().segmentBytes();
         this.policy = policy;
         this.diskHasTime = diskHasTime;
-        this.zeros = memory.allocate(Math.min(CHUNK_BYTES, segmentBytes));
+        this.zeros = zeros;
+        this.mayHaveFile = disk.has(name);
         this.sampledDurable = durable;
         this.sampledNs = nowNs;
+    }
+
+    /** Before this one's thread starts. The result is for another thread, and works only while the log is busy. */
+    public SegmentPreallocator helper() {
+        return new SegmentPreallocator(true, segments, policy, () -> false, zeros, sampledDurable, sampledNs);
     }
 
     /** Before a new cluster's writer starts. A node that returns has no time for this: it is missed meanwhile. */
@@ -74,7 +96,9 @@ public final class SegmentPreallocator implements AutoCloseable {
     /** Takes one step if it is due, and returns when to come back at the latest. */
     public long prepare(long durable, long nowNs) {
         if (nowNs - sampledNs >= SAMPLE_NS) {
-            bytesPerSecond = (long) ((durable - sampledDurable) * 1e9 / (nowNs - sampledNs));
+            long sample = (long) ((durable - sampledDurable) * 1e9 / (nowNs - sampledNs));
+            // A busy log that stands still for a moment may be waiting for a file.
+            bytesPerSecond = isBusy() ? Math.max(sample, bytesPerSecond / 2) : sample;
             sampledDurable = durable;
             sampledNs = nowNs;
         }
@@ -98,7 +122,15 @@ public final class SegmentPreallocator implements AutoCloseable {
         }
     }
 
+    private boolean isBusy() {
+        return bytesPerSecond >= BUSY_BYTES_PER_SECOND;
+    }
+
     private long step(long durable) {
+        if (isHelper && !isBusy()) {
+            discard();
+            return SAMPLE_NS;
+        }
         // The small files grow with the stream, and get their space only from an expired file that is not used again.
         if (filling == null
                 && disk.freeBytes() < segmentBytes
@@ -117,14 +149,13 @@ public final class SegmentPreallocator implements AutoCloseable {
         if (segments.files().recycleAs(wanted)) {
             return 0;
         }
-        boolean isBusy = bytesPerSecond >= BUSY_BYTES_PER_SECOND;
-        long leadBytes = Math.max(segmentBytes / 2, isBusy ? bytesPerSecond * BUSY_LEAD_SECONDS : 0);
+        long leadBytes = Math.max(segmentBytes / 2, isBusy() ? bytesPerSecond * BUSY_LEAD_SECONDS : 0);
         if (!isAffordable()) {
             discard();
         } else if (wanted > current && wanted - durable < leadBytes) {
             advance(wanted, 0);
             return 0;
-        } else if (!isBusy && diskHasTime.getAsBoolean()) {
+        } else if (!isBusy() && diskHasTime.getAsBoolean()) {
             advance(wanted, segmentBytes);
             // Half as fast again as the log, in small pieces, so that few of its writes queue behind one.
             return bytesPerSecond <= 0
@@ -142,23 +173,26 @@ public final class SegmentPreallocator implements AutoCloseable {
     /** Takes one step towards a file for that segment that starts with so many zeros. */
     private void advance(long segment, int zeroBytes) {
         if (filling == null) {
-            filling = disk.create(FILLING, segmentBytes);
+            mayHaveFile = true;
+            filling = disk.create(name, segmentBytes);
             filledBytes = 0;
         } else if (filledBytes < zeroBytes) {
             filling.write(filledBytes, zeros, 0, zeros.capacity());
             filledBytes += zeros.capacity();
         } else {
             filling.sync();
-            if (segments.files().install(FILLING, segment)) {
+            if (segments.files().install(name, segment)) {
+                mayHaveFile = false;
                 close();
             }
         }
     }
 
     private void discard() {
-        if (filling != null) {
+        if (mayHaveFile) {
             close();
-            disk.delete(FILLING);
+            disk.delete(name);
+            mayHaveFile = false;
         }
     }
 }

@@ -59,6 +59,28 @@ class SegmentPreallocatorTest {
         assertThat(archive.disk.list()).doesNotContain("spare.partial");
     }
 
+    @Test
+    void helperKeepsAFileOnlyWhileTheLogIsBusy() {
+        try (SegmentPreallocator helper = preallocator(Long.MAX_VALUE).helper()) {
+            duringNextCreation = () -> prepare(Long.MAX_VALUE, CURRENT);
+            helper.prepare(CURRENT, NOW_NS);
+            helper.prepare(CURRENT + SEGMENT, NOW_NS);
+
+            assertThat(files.listed).hasSize(4).endsWith(CURRENT + 3 * SEGMENT);
+
+            helper.prepare(CURRENT + 2 * SEGMENT, NOW_NS);
+
+            assertThat(archive.disk.list()).contains("spare.second");
+
+            files.openOrCreate(CURRENT + 4 * SEGMENT).close();
+            for (int sample = 2; sample < 6; sample++) {
+                helper.prepare(CURRENT + 2 * SEGMENT, sample * NOW_NS);
+            }
+
+            assertThat(archive.disk.list()).doesNotContain("spare.second");
+        }
+    }
+
     private void openNextAsTheWriter() {
         assertThat(CompletableFuture.runAsync(
                         () -> files.openIfRoom(CURRENT + SEGMENT).close()))
@@ -66,13 +88,16 @@ class SegmentPreallocatorTest {
     }
 
     private void prepare(long budgetBytes, long durable) {
-        Retention.Policy policy = new Retention.Policy(budgetBytes, false, 2);
-        try (SegmentPreallocator preallocator =
-                new SegmentPreallocator(archive.segments, policy, () -> true, archive.memory, 0, 0)) {
+        try (SegmentPreallocator preallocator = preallocator(budgetBytes)) {
             for (int step = 0; step < 10; step++) {
                 preallocator.prepare(durable, NOW_NS);
             }
         }
+    }
+
+    private SegmentPreallocator preallocator(long budgetBytes) {
+        Retention.Policy policy = new Retention.Policy(budgetBytes, false, 2);
+        return new SegmentPreallocator(archive.segments, policy, () -> true, archive.memory, 0, 0);
     }
 
     private Disk watched(Disk disk) {

@@ -27,6 +27,7 @@ final class Housekeeping extends TimedWorker {
     private static final long WITNESS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     final Retention retention;
+    final TimedWorker sparesHelper;
 
     private final NodeStorage storage;
     private final DiskWriter writer;
@@ -84,6 +85,7 @@ final class Housekeeping extends TimedWorker {
         if (isFounding) {
             preallocator.prepareFirst();
         }
+        this.sparesHelper = new SparesHelper(resources, preallocator.helper());
         this.scrubber = new Scrubber(node, network(), storage, writer, archive.digester, archive.rereads);
         this.backfill = storage.store == null ? new Backfill(node, network(), storage, retention, peers) : null;
         if (backfill != null) {
@@ -123,5 +125,26 @@ final class Housekeeping extends TimedWorker {
         delay.review(() -> archive.cold.secondSegmentStart(retention));
         grace.review();
         archive.start.onReview(retention.sizeLimitBytes(), retention.agedEnd());
+    }
+
+    private final class SparesHelper extends TimedWorker {
+        private final SegmentPreallocator helper;
+
+        SparesHelper(Resources resources, SegmentPreallocator helper) {
+            super(Housekeeping.this.clock, resources.network());
+            this.helper = helper;
+            resources.add(helper::close);
+        }
+
+        @Override
+        public String name() {
+            return "disk-spares";
+        }
+
+        @Override
+        public int doWork() {
+            dueNs = helper.prepare(writer.durable(), clock.nanoTime());
+            return 0;
+        }
     }
 }

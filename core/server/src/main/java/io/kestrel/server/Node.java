@@ -340,6 +340,7 @@ public final class Node implements AutoCloseable {
         Housekeeping housekeeping = new Housekeeping(node, resources, storage, writer, archives, archiveServices);
         Retention retention = housekeeping.retention;
         workers.add(housekeeping);
+        workers.add(housekeeping.sparesHelper);
         workers.addAll(archiveServices.workers(writer, retention));
         SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage);
         clients = new ClientCensus(() -> sequencerPipes[0].leadership, terms, replicatedState.keyCaps(), node);
