@@ -164,6 +164,8 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [A backlog is served oldest first, and where it lies](serving-a-backlog.md)
 - [A stall is no queue, and credit is earned](stalls-are-no-queue.md)
 - [A backlog on a busy host](a-backlog-on-a-busy-host.md)
+- [Slow new files](slow-new-files.md)
+- [The backlog of an outage](the-backlog-of-an-outage.md)
 - [A runaway that pulses](pulsing-runaways.md)
 - [Queues bounded in time](queues-bounded-in-time.md)
 - [A full connection: who waits, and where](a-full-connection.md)

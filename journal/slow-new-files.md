@@ -1,1 +1,54 @@
 # Slow new files
+
+**The problem.** slow-14: in the audit at 2M messages a second, the busiest gateway waited for over 5 s although a majority was up. Three earlier entries blamed the faults, [the cores](peak-audit.md#a-trace) and [credit](a-backlog-on-a-busy-host.md).
+The suspects this time were fair shares, cold code, catch-up, the relay's trunk and look-ups. None of them was needed to explain the runs below.
+
+## The trace
+
+The audit ran on fed69beb5, on a quiet virtual machine of 32 cores, with its logs on tmpfs. We laid each record's rate and longest wait beside its faults, second by second.
+
+| scenario | budget of a node | slow from, to | log's rate then | faults after that |
+|---|--:|---|--:|---|
+| `peak-changing-keys` | 10 GiB | second 4 to 34. **Its first fault of a node came at 51.** | 134 to 292 MB/s | The three hand-overs up to second 108 cost 1.5 to 2.4 s, and drained at up to 470 MB/s. |
+| `peak-three-nodes` | 10 GiB | second 4 to 33, through three faults | 133 to 327 MB/s | A kill of the leader cost 136 ms. The gateways' crash cost 3.6 s. |
+| `peak-defaults` | 3 GiB | never: every rule held | | At most 3 s. |
+
+The peak is 278 MB/s. So the slow spell ignored the faults, and ended at about 7.5 GB, where a budget of 10 GiB begins to recycle files. All four nodes logged `write_wait` of 60 to 600 ms at the same moments, with a quick write after it.
+The writers were waiting for the next file.
+
+A probe reserved files of 64 MiB on that tmpfs, and then wrote them:
+
+| the pages | reserving, ms | writing, ms | many threads |
+|---|--:|--:|---|
+| freed a moment ago | 28 to 43 | 6 to 18 | 10 to 12 GB/s |
+| beyond the first 21 GB, which the machine had handed back to its host | **160 to 280** | 5 to 10 | Each of four or twelve was as fast as one alone. |
+
+The peak fills a segment in 241 ms. One file was made at a time, from half a segment before it was needed, and under the lock that the writer takes for its next file. So one thread's speed was the cluster's ceiling, and it was about the peak.
+Fair shares then gave the whole shortfall to the busiest gateway, as they must.
+
+[An earlier entry](the-disks-tail.md#5m-for-a-minute-the-first-touch-of-memory) had met the same at 5M, and advised writing the memory beforehand. This machine keeps handing its free pages back, so a scenario was slow even right after others.
+A disk's file system reserves space without touching it, so this is mostly a matter of tmpfs in a virtual machine. But no writer should wait behind a spare.
+
+## What each change gains
+
+Which pages a run gets cannot be chosen: a first pair of runs had fresh ones for one build only. So a throw-away patch made each reservation take 268 ms of a core.
+The load was `kestrel bench --rate 2000000 --sockets 8 --warmup 3s --seconds 12`, on tmpfs with two lanes, on 14 cores. Other work had the other cores, and some of these. Each row keeps the change above it, and the first two took turns.
+
+| | sequenced, M a second | p99, s | longest gap, ms |
+|---|--:|--:|--:|
+| before | 1.55, 1.52, 1.53 | 3.7, 4.5, 3.9 | |
+| A busy log's files are reserved a second ahead, and under no lock. | 1.92, 1.77, 1.73 | 1.0, 5.7, 2.2 | 275, 265 |
+| A second thread does so too. | 1.99, **1.79**, 2.00 | 0.2, **6.3**, 1.0 | 45, 34, 38 |
+
+**A wrong guess** was that the first change would do, since a writer that has run out makes its own file beside the spare. But nothing commits while it does, so the two took turns.
+With the second thread `write_wait` was 2 ms at the p99 in every run. Its bad run waited before the offer and on the way to the lanes, as on a host that is short of cores. So that part of slow-14 remains.
+
+| not built | why |
+|---|---|
+| More `spare_segments` | They last only until they are used up. |
+| Leaving a file on tmpfs unreserved | The writer would then touch the pages itself, at the same speed. |
+| Reserving parts of one file in parallel | The kernel holds the file's lock meanwhile. |
+
+## The copy that waited for 85 s
+
+[That run](a-backlog-on-a-busy-host.md#a-copy-of-28-gb) kept two logs on tmpfs, with budgets so large that no file was ever recycled. It took 1.9M a second from its first seconds, before the copy began, which is the ceiling above.

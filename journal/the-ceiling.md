@@ -63,6 +63,7 @@ Nearly all of the p99s above is that loader's lateness. The division now assumes
 **The worst finding is the follower.** The leader commits with the faster one. After any stall it runs at that one's limit, so the other trails ever further, and the term buffers hold only 0.17 s at 8M.
 It then has to catch up from a feed, which was slower than the stream, and from an archive that kept one second. It did not return while the load lasted. Nothing was lost, but the cluster had no spare node.
 Holding the leader back for such a follower would let a slow node slow the cluster, so the cure is a catch-up that outruns the stream. That was not built here.
+`CatchUpAtTheCeilingTest` shows it in the simulator, where each thread pays for the bytes that it sends. At half the ceiling the follower returns, and at the ceiling it has not after 15 s. That is a model of the cause, and no trace of these runs.
 
 ## The merged build on Zen 3
 
