@@ -52,7 +52,14 @@ public final class SegmentPreallocator implements AutoCloseable {
             Memory memory,
             long durable,
             long nowNs) {
-        this(false, segments, policy, diskHasTime, memory.allocate(Math.min(CHUNK_BYTES, segments.geometry().segmentBytes())), durable, nowNs);
+        this(
+                false,
+                segments,
+                policy,
+                diskHasTime,
+                memory.allocate(Math.min(CHUNK_BYTES, segments.geometry().segmentBytes())),
+                durable,
+                nowNs);
     }
 
     private SegmentPreallocator(

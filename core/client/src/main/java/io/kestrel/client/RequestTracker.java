@@ -108,7 +108,9 @@ final class RequestTracker {
     boolean offer(
             Publisher owner, long seq, boolean overdraws, long topic, DirectBuffer bytes, int offset, int length) {
         SequenceWindow window = owner.window;
-        if (window.wasOffered(seq) && !lateAnswers.isEmpty() && lateAnswers.has(owner.serial, MessageCopy.of(seq, topic, bytes, offset, length))) {
+        if (window.wasOffered(seq)
+                && !lateAnswers.isEmpty()
+                && lateAnswers.has(owner.serial, MessageCopy.of(seq, topic, bytes, offset, length))) {
             // The retry only takes its turn among the outcomes, by when its first copy has been answered.
             return !window.isDraining() && add(owner, seq, Outbox.SKIPPED, false, topic, bytes, offset, length) >= 0;
         }

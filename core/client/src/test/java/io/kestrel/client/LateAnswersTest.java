@@ -3,7 +3,6 @@ package io.kestrel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.Topic;
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -34,7 +33,6 @@ class LateAnswersTest {
 
         assertThat(bytes.refersTo(null)).isTrue();
         assertThat(answers.take(PUBLISHER, message)).isEqualTo(4096);
-        Reference.reachabilityFence(answers);
     }
 
     @Test
