@@ -20,7 +20,7 @@ public final class Tally implements Service {
     private long timers;
     private boolean isTimerSet;
 
-    private Tally(Filter inputs) {
+    Tally(Filter inputs) {
         this.inputs = inputs;
     }
 

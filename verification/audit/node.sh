@@ -10,7 +10,7 @@
 #   stop, kill, pause, resume     SIGTERM, SIGKILL, SIGSTOP and SIGCONT
 #   kill-at=TEXT                  SIGKILL as soon as the node's log has that text; fails after 30 s without it
 #   expect-removal                from now on, note the node's own end as the result of its removal
-#   release=JAR                   start the node from that jar from now on
+#   release=JAR                   use that jar from now on
 #   forget, unlink-witness        remove this node's shared memory, as a reboot does; or only its witness
 #   wipe, backup, restore         remove the data folder, copy it, or put that copy back
 #   swap-host                     exchange the data folder and shared memory for those set aside, at first none
@@ -41,7 +41,6 @@ start() {
     (
         set -m # The node gets a process group of its own, and outlives the shell that started it.
         trap '' HUP
-        if [[ -e $DIR/release ]]; then KESTREL_JAR=$(cat "$DIR/release") && export KESTREL_JAR; fi
         clock=()
         if [[ -e $DIR/clock ]]; then
             clock=("LD_PRELOAD=$(faketime_library)" "FAKETIME_TIMESTAMP_FILE=$DIR/clock" FAKETIME_CACHE_DURATION=1
@@ -93,6 +92,7 @@ heal() { nft delete table ip "$(table)" 2>/dev/null || true; }
 
 for verb; do
     value=${verb#*=}
+    if [[ -e $DIR/release ]]; then KESTREL_JAR=$(cat "$DIR/release") && export KESTREL_JAR; fi
     case $verb in memory | log | can-*) ;; *) note "$verb" ;; esac
     case $verb in
     format) "$KESTREL" format --cluster "$CLUSTER" --id "$ID" --data "$DATA" </dev/null ;;

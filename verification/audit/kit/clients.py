@@ -137,7 +137,7 @@ class Clients:
             java(),
             *JAVA_FLAGS,
             "-cp",
-            os.environ["KESTREL_JAR"],
+            self.environment["KESTREL_JAR"],
             KIT / source,
             self.environment["KESTREL_CLUSTER"],
             *arguments,

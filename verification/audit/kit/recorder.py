@@ -193,11 +193,11 @@ def read_once(folder, name, log, flags, recorded_position=None):
     return process.wait()
 
 
-def restart_clients(folder):
-    """Restarts each `pub` and `sub` where it left off, so that it runs with the present key and release."""
-    for path in [*folder.glob("pub-*"), *folder.glob("sub-*")]:
+def restart_clients(folder, readers="sub-*"):
+    """Restarts each `pub` and those readers where they left off, so that they run with the present key and release."""
+    for path in [*folder.glob("pub-*"), *folder.glob(readers)]:
         (folder / f"restart-{path.name}").touch()
-    for pid in list(folder.glob("pid-sub-*")):
+    for pid in list(folder.glob(f"pid-{readers}")):
         os.kill(int(pid.read_text()), signal.SIGTERM)
 
 

@@ -2,19 +2,21 @@
 from typing import Any
 
 from kit import recorder
+from kit.peak.adapters import LIMITED_MEMBERS, RELAY_MEMBERS
 from kit.peak.doctoring import DOCTORINGS
 from kit.record import Record
 
 START = 1_800_000_000
 SECONDS = 60
 DOWN, UP = 50.2, 50.8
+ADAPTED_READERS = [*RELAY_MEMBERS, *LIMITED_MEMBERS, *"late-0 late-1 late-2 outputs soup mold c-reader".split()]
 
 
 def sample():
     observations = {**of_nodes(), **of_clients(), **of_losses(), **of_endings(), **of_overload()}
     observations.update(of_members_filters_and_services())
     observations.update(of_backups(), **of_rolling_changes_and_forwarding(), **of_the_peak())
-    observations.update(of_stores_sites_and_departures())
+    observations.update(of_stores_sites_and_departures(), **of_adapters(), **of_old_numbers())
     return Record(files(), {name: [value] for name, value in observations.items()})
 
 
@@ -37,7 +39,7 @@ def files():
         "sub-start": [f"B {START} start", *stream, *events, f"E {end + 2} 143"],
         "sub-live": [f"B {START} live", *stream[3:], *events, f"E {end + 2} 143"],
         **{f"replay-{n}": [f"B {end} start", *stream, f"E {end} 0"] for n in range(3)},
-        "marks": [f"{START + DOWN} down", f"{START + UP} up", f"{end + 1} finished"],
+        "marks": [f"{START + DOWN} down", f"{START + UP} up", f"{START + DOWN} calm ends", f"{end + 1} finished"],
         "node-0.log": ["2027-01-15 Node 0 follows node 1", "2027-02-24 Node 0 leads"],
         "node-1.log": ["2027-01-15 Twin 2 of client 3 is shut out"],
     }
@@ -290,7 +292,7 @@ def of_the_peak() -> dict[str, Any]:
         "check": {
             "violations": {doctoring.violation: {"count": 0, "first": ""} for doctoring in DOCTORINGS},
             "outcomes": {"SEQUENCED": 6000, "DUPLICATE": 1, "CONFLICT": 1, "REFUSED": 0, "OPENED": 2},
-            "deliveries": {"reference": 6000},
+            "deliveries": {"reference": 6000, **dict.fromkeys(ADAPTED_READERS, 10)},
             "outputs": 10,
             "intervals": intervals,
         },
@@ -301,6 +303,57 @@ def of_the_peak() -> dict[str, Any]:
         "verified backup": result(0),
         "relay": result(None),
         "doctored rows": {"what": "loses a message", "violation": "acknowledged is lost", "count": 1},
+    }
+
+
+def of_adapters() -> dict[str, Any]:
+    stories = {
+        "block": "joined block fell-behind message caught-up",
+        "crawl": "joined crawl fell-behind caught-up",
+        "throw": "joined throw failed joined",
+    }
+    notices = [
+        {"member": member, "event": event, "time_ms": 1000 * (START + second)}
+        for member, story in stories.items()
+        for second, event in enumerate(story.split())
+    ]
+    feed = [{"event": "session", "name": "a1B2c3D4e5"}, {"event": "closed", "recoveries": 1}]
+    in_c = [
+        {"event": event, "count": 10 * i} for i, event in enumerate(("located", "interrupted", "resumed", "closed"))
+    ]
+    printed = {"group": notices, "limited-group": [], "outputs": [{"event": "closed", "early": 5}]}
+    printed.update({"soup": feed, "mold": feed, "c-reader": in_c, "c-gateway": in_c})
+    return {
+        "adapters": {name: result(0, map(dict, lines)) for name, lines in printed.items()},
+        "swept bytes": 1000,
+    }
+
+
+def of_old_numbers() -> dict[str, Any]:
+    own = [message._asdict() for message in Record(files(), {}).stream if message.client == 100]
+    retries = [{**message, "outcome": "sequenced", "duplicate": True} for message in own]
+    expired, told = [result(1, text="expired") for _ in range(2)], failure("unknown", "lost", messages(3, 1, 2))
+    return {
+        "old retries": {"client": 100, "sent": own, **result(0, retries)},
+        "old conflict": failure("refused", "other bytes"),
+        "look-up": {"client": 100, "seq": 5, **result(0, own[4:])},
+        "false look-up": result(1),
+        "after an expiry": {
+            "after": "a reboot",
+            "acknowledged": messages(1, 1, 8),
+            "replay": result(0, messages(1, 1, 8)[2:]),
+            "of the first": expired,
+        },
+        "gateway that was told more": {
+            **told,
+            "client": 3,
+            "sent": ["3-1", "3-2", "3-3"],
+            "sent since": 1,
+            "replay": result(0, messages(3, 1, 1)),
+        },
+        "bookmark after a rollback": result(1),
+        "capture before the raise": {"stream": 100, "captured": 1000, "payloads": 5},
+        "capture after the raise": {"stream": 100, "captured": 1000, "payloads": 0},
     }
 
 

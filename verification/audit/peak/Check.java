@@ -38,11 +38,14 @@ public final class Check {
                     .map(Rows::read)
                     .toList();
         }
+        // The C gateway waits whenever its relay is down, so it has no part in the timeline.
+        Rows outcomesInC = Rows.read(folder.resolve("c-gateway.offers"));
         Check check = new Check(Rows.read(folder.resolve("stream")));
         List<Runnable> jobs = new ArrayList<>();
         jobs.add(() -> {
             check.indexStream();
             outcomes.parallelStream().forEach(check::compareOutcomes);
+            check.compareOutcomes(outcomesInC);
             check.findUnsent();
         });
         jobs.add(() -> TallyModel.compare(check.stream));
@@ -157,7 +160,9 @@ public final class Check {
                 }
                 break;
             }
-            hash = Hashes.chain(hash, stream.id(row), position, stream.digest(row), stream.timestampNs(row), number);
+            hash = part.numbered()
+                    ? Hashes.chain(hash, stream.id(row), 0, stream.digest(row), 0, 0)
+                    : Hashes.chain(hash, stream.id(row), position, stream.digest(row), stream.timestampNs(row), number);
             if (++count == blocks.count(block)) {
                 if (hash != blocks.digest(block)) {
                     break;

@@ -14,37 +14,27 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * A subscriber that records a hash of each run of its deliveries. The one named {@code reference} also records every
- * delivery, and that file is the stream with which all else is compared.
+ * A subscriber that records its {@link Deliveries}. Those of the one named {@code reference} are the stream with which
+ * all else is compared.
  *
  * <p>On the command {@code reopen} it reads its key again, and resumes where it was. Any other command is a position,
  * at which it ends.
  */
 public final class RecordedReader implements Subscriber.Handler {
-    private static final int DELIVERIES_PER_BLOCK = 4096;
     private static final long LONGEST_SLEEP_NS = 1_000_000;
 
-    private final RowWriter blocks;
-    private final RowWriter stream;
+    private final Deliveries deliveries;
     private volatile long endPosition = Long.MAX_VALUE;
     private volatile boolean mustReopen;
-    private long firstPosition;
-    private long hash;
-    private int count;
 
-    private RecordedReader(RowWriter blocks, RowWriter stream) {
-        this.blocks = blocks;
-        this.stream = stream;
+    private RecordedReader(Deliveries deliveries) {
+        this.deliveries = deliveries;
     }
 
     public static void main(String[] arguments) throws IOException {
         Console console = new Console(arguments);
-        String name = console.text("name");
-        try (RowWriter blocks = new RowWriter(console.path("folder").resolve(name + ".blocks"));
-                RowWriter stream = name.equals("reference")
-                        ? new RowWriter(console.path("folder").resolve("stream"))
-                        : null) {
-            new RecordedReader(blocks, stream).run(console);
+        try (Deliveries deliveries = new Deliveries(console.path("folder"), console.text("name"))) {
+            new RecordedReader(deliveries).run(console);
         }
         System.exit(0);
     }
@@ -60,8 +50,7 @@ public final class RecordedReader implements Subscriber.Handler {
         Cluster cluster = ClusterFile.read(console.path("cluster"));
         Host host = Hosts.of(cluster);
         Network network = host.networks().get();
-        Subscriber.Options options = new Subscriber.Options(Via.valueOf(console.text("via")), sources(console, cluster))
-                .with(Part.parse(console.text("part")).toFilter());
+        Subscriber.Options options = options(console, cluster).with(Part.parse(console.text("part")).toFilter());
         From from = console.has("live") ? From.LIVE : From.START;
         do {
             mustReopen = false;
@@ -77,7 +66,10 @@ public final class RecordedReader implements Subscriber.Handler {
                 from = From.position(subscriber.position());
             }
         } while (mustReopen);
-        closeBlock();
+    }
+
+    static Subscriber.Options options(Console console, Cluster cluster) {
+        return new Subscriber.Options(Via.valueOf(console.text("via")), sources(console, cluster));
     }
 
     private static List<Long> sources(Console console, Cluster cluster) {
@@ -95,15 +87,12 @@ public final class RecordedReader implements Subscriber.Handler {
 
     @Override
     public void onMessage(Message message) {
-        long id = Rows.packId(message.client(), Rows.Kind.MESSAGE, false, message.seq());
-        long digest = Hashes.digest(message.topic(), message.buffer(), message.offset(), message.length());
-        add(id, message.position(), digest, message.timeNs(), message.topic(), message.number());
+        deliveries.add(message);
     }
 
     @Override
     public void onEvent(Event event) {
-        long id = Rows.packId(event.client(), Rows.Kind.valueOf(event.kind().name()), false, 0);
-        add(id, event.position(), 0, event.timeNs(), Rows.NO_TOPIC, 0);
+        deliveries.add(event);
     }
 
     @Override
@@ -118,26 +107,5 @@ public final class RecordedReader implements Subscriber.Handler {
 
     private static void notice(String event, long position) {
         Console.print("{'event':'%s','position':%d,'time_ms':%d}", event, position, System.currentTimeMillis());
-    }
-
-    private void add(long id, long position, long digest, long timestampNs, long topic, long number) {
-        if (stream != null) {
-            stream.add(id, position, digest, timestampNs, topic);
-        }
-        if (count == 0) {
-            firstPosition = position;
-        }
-        hash = Hashes.chain(hash, id, position, digest, timestampNs, number);
-        if (++count == DELIVERIES_PER_BLOCK) {
-            closeBlock();
-        }
-    }
-
-    private void closeBlock() {
-        if (count > 0) {
-            blocks.add(count, firstPosition, hash, 0, 0);
-        }
-        count = 0;
-        hash = 0;
     }
 }

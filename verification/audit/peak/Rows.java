@@ -13,6 +13,7 @@ import java.nio.file.Path;
  * <pre>
  * stream      a message or event    ID, position, digest, timestamp, topic
  * *.outcomes  an offer or opening   ID, position, digest, three times, the highest position acknowledged before it
+ * *.offers    the same, of recorded.c
  * *.blocks    a run of deliveries   count, first position, hash, 0, 0
  * </pre>
  *

@@ -5,9 +5,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Works out what ../Tally.java must answer to the messages of its input clients, and compares the stream with that. */
 final class TallyModel {
     static final int CLIENT = 900;
+    static final int FIRST_INPUT_CLIENT = 40;
+    static final int LAST_INPUT_CLIENT = 49;
 
-    private static final int FIRST_INPUT_CLIENT = 40;
-    private static final int LAST_INPUT_CLIENT = 49;
     private static final long TIMER_NS = 20_000_000;
 
     private TallyModel() {}

@@ -16,8 +16,8 @@ Edit = Callable[[list[Row]], object]
 ROW = struct.Struct("<5q")
 ID, POSITION, DIGEST, TIME, ACKNOWLEDGED_BEFORE = range(5)
 KIND_SHIFT, CLIENT_SHIFT = 40, 48
-SERVICE_CLIENT = 900
-STREAM, OUTCOMES = "stream", "0.outcomes"
+SERVICE_CLIENT, C_CLIENT = 900, 401
+STREAM, OUTCOMES, C_OUTCOMES = "stream", "0.outcomes", "c-gateway.offers"
 
 
 class Doctoring(NamedTuple):
@@ -46,8 +46,8 @@ def add(kind: Kind, column: int, amount: int, client: int = 1) -> Edit:
     return edit
 
 
-def relabel(kind: Kind, new_kind: Kind) -> Edit:
-    return add(kind, ID, (new_kind - kind) << KIND_SHIFT)
+def relabel(kind: Kind, new_kind: Kind, client: int = 1) -> Edit:
+    return add(kind, ID, (new_kind - kind) << KIND_SHIFT, client)
 
 
 def remove(kind: Kind, client: int = 1) -> Edit:
@@ -72,6 +72,10 @@ def change_a_hash(blocks: list[Row]) -> None:
     blocks[-1][DIGEST] ^= 1
 
 
+def drop_a_block(blocks: list[Row]) -> None:
+    blocks.pop()
+
+
 DOCTORINGS = [
     Doctoring("loses a message", "acknowledged is lost", STREAM, remove(Kind.MESSAGE)),
     Doctoring("moves an acknowledgment", "acknowledged is moved", OUTCOMES, add(Kind.SEQUENCED, POSITION, 8)),
@@ -86,7 +90,7 @@ DOCTORINGS = [
     Doctoring("repeats deliveries", "reader differs", "live.blocks", lambda blocks: blocks.append(blocks[-1])),
     Doctoring("reorders deliveries", "reader differs", "live.blocks", lambda blocks: blocks.insert(1, blocks.pop(2))),
     Doctoring("moves an event", "reader differs", STREAM, add(Kind.OPENED, POSITION, 1)),
-    Doctoring("cuts a replay short", "reader stops short", "replay-1.blocks", lambda blocks: blocks.pop()),
+    Doctoring("cuts a replay short", "reader stops short", "replay-1.blocks", drop_a_block),
     Doctoring("silences a gateway", "message of no open gateway", STREAM, relabel(Kind.OPENED, Kind.SILENT)),
     Doctoring("drops the last events", "no event after last message", STREAM, cut_after_last_message),
     Doctoring("repeats a message", "number out of turn", STREAM, repeat_a_message),
@@ -103,4 +107,14 @@ DOCTORINGS = [
     Doctoring("answers 9 s late", "late outcome", OUTCOMES, add(Kind.SEQUENCED, TIME, 9000)),
     Doctoring("refuses what got in", "refused is present", OUTCOMES, relabel(Kind.SEQUENCED, Kind.REFUSED)),
     Doctoring("forgets an offer", "never sent", OUTCOMES, remove(Kind.SEQUENCED)),
+    Doctoring("moves one in C", "acknowledged is moved", C_OUTCOMES, add(Kind.SEQUENCED, POSITION, 8, C_CLIENT)),
+    Doctoring("refuses one in C", "refused is present", C_OUTCOMES, relabel(Kind.SEQUENCED, Kind.REFUSED, C_CLIENT)),
+    *(
+        Doctoring(f"{what} of {name}", violation, f"{name}.blocks", edit)
+        for name in ("leave", "key-set", "outputs", "soup", "mold", "c-reader")
+        for what, violation, edit in [
+            ("changes a delivery", "reader differs", change_a_hash),
+            ("drops the last deliveries", "reader stops short", drop_a_block),
+        ]
+    ),
 ]

@@ -3,8 +3,9 @@ import os
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from kit import clients
 from kit.clients import Program
@@ -27,6 +28,25 @@ JAVA_FLAGS = [
 ]
 
 
+class Steps(NamedTuple):
+    """A set of evenly spaced topics or client IDs."""
+
+    first: int
+    step: int = 1
+    size: int = 1
+
+    def numbers(self) -> range:
+        return range(self.first, self.first + self.step * self.size, self.step)
+
+
+NONE = Steps(0, 1, 0)
+
+
+def part(topics: Steps = NONE, clients: Steps = NONE, events: bool = False, numbered: bool = False) -> str:
+    """The text of a Part.java."""
+    return "{}/{}/{},{}/{}/{},{},{}".format(*topics, *clients, events, numbered)
+
+
 class Recorder:
     def __init__(self, cluster: Cluster, rows: Path, rate: int) -> None:
         self.cluster, self.rows, self.rate = cluster, rows, rate
@@ -36,7 +56,8 @@ class Recorder:
         self.end_position = 0
         rows.mkdir(parents=True)
         compiler = [clients.java().with_name("javac"), "-Xlint:all,-path", "-Werror", "-cp", self.class_path]
-        subprocess.run([*compiler, "-d", cluster.folder / "classes", *clients.KIT.glob("peak/*.java")], check=True)
+        sources = clients.KIT / "Tally.java", *clients.KIT.glob("peak/*.java")
+        subprocess.run([*compiler, "-d", cluster.folder / "classes", *sources], check=True)
 
     def start(self, program: str, **values: object) -> Any:
         java = clients.java(), *clients.JAVA_FLAGS, *JAVA_FLAGS, "-cp", self.class_path
@@ -44,9 +65,9 @@ class Recorder:
         arguments = (f"{name}={value}" for name, value in values.items())
         return self.cluster.clients.start(*java, program, self.cluster.file, *arguments)
 
-    def read(self, name: str, topic: int = -1, client: int = -1, events: bool = False, **source: object) -> None:
+    def read(self, name: str, wanted: str = part(), **source: object) -> None:
         """Starts a subscriber. `source` may have a `node` or a `relay`, `via`, and `live` to skip the past."""
-        self.parts[name] = f"{topic},{client},{events}"
+        self.parts[name] = wanted
         values: dict[str, object] = {
             "name": name,
             "part": self.parts[name],
@@ -87,21 +108,22 @@ class Recorder:
         times = {"began": self.load.lines()[0]["began_ms"] / 1000, "stopped": time.time()}
         self.cluster.observe("load", {**times, "rate": self.rate, "result": self.load.send([b"stop"]).result(60)})
 
-    def stop_readers(self) -> None:
+    def stop_readers(self, stop_further_readers: Callable[[int, float], None]) -> None:
         """The reference ends last and furthest, so that it has whatever any other reader got."""
         self.end_position = commit_position(self.cluster)
         others = {name: reader for name, reader in self.readers.items() if name != "reference"}
         for reader in others.values():
             reader.send([b"%d" % self.end_position])
         deadline = time.time() + CLOSING_S
-        results = {name: reader.result(max(0, deadline - time.time())) for name, reader in others.items()}
+        stop_further_readers(self.end_position, deadline)
+        results = results_by(deadline, others)
         reference = self.readers["reference"].send([b"%d" % commit_position(self.cluster)])
         self.cluster.observe("readers", {**results, "reference": reference.result(CLOSING_S)})
 
     def check(self, rows: Path) -> dict[str, Any]:
         """Runs Check.java on those rows. Only a live reader may start beyond position 0."""
         starts = {name: reader.lines()[0]["position"] for name, reader in self.readers.items() if "live" in name}
-        readers = " ".join(f"{name}:{part}:{starts.get(name, 0)}" for name, part in self.parts.items())
+        readers = " ".join(f"{name}:{wanted}:{starts.get(name, 0)}" for name, wanted in self.parts.items())
         result = self.start("Check", folder=rows, readers=readers, end=self.end_position).result(CLOSING_S)
         lines = self.cluster.must(result, "checking the rows")["lines"]
         return {
@@ -111,6 +133,10 @@ class Recorder:
             "outputs": sum(line.get("outputs", 0) for line in lines),
             "intervals": [line for line in lines if "from_ms" in line],
         }
+
+
+def results_by(deadline: float, programs: dict[str, Program]) -> dict[str, Any]:
+    return {name: program.result(max(0, deadline - time.time())) for name, program in programs.items()}
 
 
 def await_start(name: str, program: Program) -> None:

@@ -1,4 +1,4 @@
-"""A cluster with every feature in use: a standby, a cold store, a relay, a service, topics, events and the load."""
+"""A cluster with every feature in use: a standby, a cold store, a relay, a service, topics, events and adapters."""
 import os
 import shutil
 import signal
@@ -8,7 +8,8 @@ from typing import Any
 
 from kit.cluster import Cluster
 from kit.hosts import PORTS_PER_NODE, Skipped
-from kit.peak.recorder import CLOSING_S, GATEWAYS, Recorder, await_start, commit_position
+from kit.peak.adapters import Adapters
+from kit.peak.recorder import CLOSING_S, GATEWAYS, Recorder, Steps, await_start, commit_position, part
 from kit.recorder import wait_until
 from kit.scenarios.backups import observe_head, seal
 from kit.scenarios.failures import bring_back
@@ -51,7 +52,9 @@ class Venue:
         cluster.configure(size, beside=0, **{**SETTINGS, "cold_store": self.memory / "cold", **settings})
         cluster.require("can-drop", "nodes cannot be cut off, which takes root and nft")
         self.recorder = Recorder(cluster, Path(os.environ.get("KESTREL_PEAK_ROWS", self.memory), cluster.name), rate)
+        self.adapters = Adapters(cluster, self.recorder)
         self.keys = {
+            **self.adapters.keys,
             "gateways": cluster.add_key("gateways", "publish", "--client", f"1-{GATEWAYS}", "--write=all"),
             "service": cluster.add_key(
                 "service", "publish-subscribe", "--client", SERVICE_CLIENT, "--read=all", "--write=all"
@@ -68,13 +71,15 @@ class Venue:
         self.operator.conclude(self.operator.command("add", self.standby), "add", self.standby)
         self.operator.start_standby(self.standby)
         self.relay = self.start_relay()
+        self.adapters.start_relay(self.keys["relay"])
         self.copies = [self.start_copy(), self.start_copy()]
-        recorder.read("reference", events=True, via="AUTO")
+        recorder.read("reference", part(events=True), via="AUTO")
         recorder.read("live", live=True)
-        recorder.read("topic-through-relay", topic=3, events=True, relay=self.relay_address())
-        recorder.read("limited-key", topic=0, client=GATEWAYS - 1, key=self.keys["limited"], node=self.standby)
+        recorder.read("topic-through-relay", part(Steps(3), events=True), relay=self.relay_address())
+        recorder.read("limited-key", part(Steps(0), Steps(GATEWAYS - 1)), key=self.keys["limited"], node=self.standby)
         for copy in self.copies:
             await_start("a copy of the service", copy)
+        self.adapters.start(self.relay_address(), SERVICE_CLIENT, self.keys["service"], self.memory / "snapshots")
         forwarding = cluster.folder / "forwarding.toml"
         forwarding.write_text(f'{cluster.file.read_text()}publish_relay = "{self.relay_address()}"\n')
         recorder.start_load(self.keys["gateways"], forwarding, FORWARDED_CLIENTS[0])
@@ -88,15 +93,21 @@ class Venue:
         keys = "--key", self.keys["relay"], "--forward-key", self.keys["forward"]
         return self.cluster.clients.kestrel("relay", "--listen", self.relay_address(), "--threads", 1, *keys)
 
-    def replace_relay(self) -> None:
-        self.cluster.observe("relay", self.relay.result(0))
+    def replace_relays(self, down_s: float = 0) -> None:
+        for relay in self.relay, self.adapters.relay:
+            self.cluster.observe("relay", relay.result(0))
+        sleep(down_s)
         self.relay = self.start_relay()
-        await_start("the relay", self.relay)
+        self.adapters.start_relay(self.keys["relay"])
+        for relay in self.relay, self.adapters.relay:
+            await_start("a relay", relay)
 
-    def pause_relay(self, seconds: float) -> None:
-        self.relay.process.send_signal(signal.SIGSTOP)
+    def pause_relays(self, seconds: float) -> None:
+        for relay in self.relay, self.adapters.relay:
+            relay.process.send_signal(signal.SIGSTOP)
         sleep(seconds)
-        self.relay.process.send_signal(signal.SIGCONT)
+        for relay in self.relay, self.adapters.relay:
+            relay.process.send_signal(signal.SIGCONT)
 
     def start_copy(self) -> Any:
         return self.cluster.clients.java("Tally.java", self.keys["service"], self.memory / "snapshots", *SERVICE_INPUTS)
@@ -133,12 +144,13 @@ class Venue:
     def __exit__(self, trouble: object, *_: object) -> None:
         cluster, recorder = self.cluster, self.recorder
         recorder.stop_load()
+        self.adapters.stop_gateway()
         for n in self.operator.roles:
             recorder.read(f"replay-{n}", node=n)
         self.await_quiet_stream()
         for copy in self.copies:
             cluster.observe("copy of the service", copy.result(0))
-        recorder.stop_readers()
+        recorder.stop_readers(self.adapters.stop_readers)
         cluster.observe("relay", self.relay.result(0))
         check = cluster.observe("check", recorder.check(recorder.rows))
         if not trouble:

@@ -57,7 +57,7 @@ def end_a_filtered_reader_early(record: Record) -> object:
 @rule(
     2,
     "a reader with a filter or a limited key gets exactly its messages and events, in order and to the end",
-    SCOPE,
+    f"{SCOPE} previous-release",
     edited("part-key", "skips a delivery", lambda lines, _: lines[:9] + lines[10:]),
     edited("part-key", "delivers twice", lambda lines, _: lines[:10] + lines[9:]),
     edited("part-key", "reorders deliveries", lambda lines, _: [*lines[:8], lines[9], lines[8], *lines[10:]]),

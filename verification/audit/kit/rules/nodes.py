@@ -156,7 +156,8 @@ def nodes_catch_up(record):
     "crashes five-nodes partitions wrong-clock bad-disks forgetful-node returning-host "
     "full-archive unlinked-witness new-address runaway uneven-turns crowded-links crowded-links-at-peak "
     "restored-backup restored-cold-tier changing-keys forwarding removed-and-gone "
-    "two-cold-stores unsealed-cold-tier expired-and-refounded departures filtered-readers service-copies",
+    "two-cold-stores unsealed-cold-tier expired-and-refounded departures filtered-readers service-copies "
+    "old-numbers expiry-stays rolled-back",
     d.crash_a_node,
     figure="{} nodes",
     combine=sum,

@@ -8,6 +8,7 @@ from kit.rules import RULES, demand, demand_none, forged, nodes, rolling, rule, 
 from kit.rules.clients import demand_revoked_in_use
 
 SCOPE = "peak-three-nodes peak-defaults peak-on-disk peak-five-nodes peak-outages peak-changing-keys peak-doctored"
+SCOPE += " adapters"
 Check = dict[str, Any]
 judged_violations: set[str] = set()
 

@@ -1,4 +1,4 @@
-"""Rules for caps, a change of the nodes' key, and upgrades. The rules for the whole stream judge the load meanwhile."""
+"""Rules for caps, a change of the nodes' key, upgrades and encryption. The general rules judge the load meanwhile."""
 from typing import Any
 
 from kit.record import Record
@@ -61,7 +61,7 @@ def retired_key_is_out(record: Record) -> Any:
 @rule(
     5,
     "`key rotate` and `raise-version` refuse a step that would shut out a node, or a client without `--shut-out`",
-    "changing-keys rolling-upgrade",
+    "changing-keys rolling-upgrade previous-release",
     forged("premature step", "status", 0),
     figure="{} steps",
     combine=sum,
@@ -76,7 +76,7 @@ def premature_steps_are_refused(record: Record) -> int:
 @rule(
     6,
     "after `raise-version`, a node of the earlier release stops with exit code 1 and says why",
-    "rolling-upgrade",
+    "rolling-upgrade previous-release",
     forged("older node", "", lambda lines: lines[:-1]),
     forged("older node", "", lambda lines: lines[-1:]),
 )
@@ -85,3 +85,21 @@ def older_node_stops(record: Record) -> str:
     demand(last.endswith("stopped by itself with status 1"), f"its log ends: {last}")
     demand(mentions("\n".join(earlier), "version has been raised"), "it did not say that the version was raised")
     return "exit 1"
+
+
+@rule(
+    8,
+    "once the version is raised, a capture of all traffic has no message's bytes, although one from before has",
+    "previous-release",
+    forged("capture after the raise", "payloads", 1),
+    forged("capture after the raise", "captured", 0),
+    forged("capture before the raise", "payloads", 0),
+)
+def eavesdropper_reads_nothing(record: Record) -> str:
+    before, after = record.one("capture before the raise"), record.one("capture after the raise")
+    demand(before["payloads"] > 0, "the search found no message even in the previous release's traffic")
+    demand(
+        after["captured"] > 3 * after["stream"] > 0, f"the capture is too small to hold the stream's copies: {after}"
+    )
+    demand(after["payloads"] == 0, f"{after['payloads']:,} messages were in the clear")
+    return f"none in {after['captured']:,} bytes; {before['payloads']:,} in {before['captured']:,} before"

@@ -39,7 +39,7 @@ def misaddress_an_output(record: Record) -> object:
 @rule(
     3,
     "a service's outputs are in the stream once each, in order and as its model has them, and no copy stops",
-    "service-copies",
+    "service-copies previous-release",
     lose_an_output,
     repeat_an_output,
     misaddress_an_output,

@@ -41,6 +41,8 @@ from kit.scenarios import (
     services,
     backups,
     rolling,
+    release,
     stores,
+    old_numbers,
     peak,
 )  # noqa: E402 (they register themselves)

@@ -5,14 +5,16 @@ from typing import Any
 
 from kit.cluster import SETTINGS as MODEST_SETTINGS
 from kit.cluster import Cluster
+from kit.peak.adapters import TROUBLES
 from kit.peak.doctoring import DOCTORINGS
-from kit.peak.recorder import commit_position
+from kit.peak.recorder import Steps, commit_position, part
 from kit.peak.venue import PEAK_RATE, Venue
 from kit.recorder import wait_until
 from kit.scenarios import scenario
 from kit.scenarios.backups import seal
 from kit.scenarios.clients import revoke_in_use
 from kit.scenarios.failures import OUTAGE_S, bring_back, end_outage, kill_all, pause
+from kit.scenarios.relays import metric
 from kit.scenarios.rolling import CAP_BYTES_PER_S, DISCONNECT_S, observe_burst
 
 NEEDS = "private loopback", "quiet"
@@ -20,21 +22,23 @@ NEEDS = "private loopback", "quiet"
 FIVE_NODE_RATE = 1_000_000
 DISK_RATE = 500_000
 STALL_S = 3
+ADAPTERS_RATE = 30_000
 # The defaults take each node to have the host's cores to itself. With these settings, all nodes and clients fit on 32.
 SHARED_HOST: dict[str, Any] = {"lanes": 3, "spin": "0ms"}
 
 
 def fail_one_at_a_time(venue: Venue) -> None:
     cluster, backup = venue.cluster, venue.start_backup()
+    venue.adapters.trouble(*TROUBLES)
     for rank in 0, 1:
         pause(cluster, [cluster.roles()[rank]], 0.3)
     venue.cut_off([cluster.leader()], 1)
-    venue.pause_relay(0.3)
+    venue.pause_relays(0.3)
     venue.recorder.stall("live", STALL_S)
     leader = cluster.leader()
     cluster.node(leader, "kill")
     venue.replace_oldest_copy()
-    venue.replace_relay()
+    venue.replace_relays()
     seal(cluster)
     bring_back(cluster, [leader])
     venue.recorder.crash_gateways()
@@ -69,6 +73,7 @@ def peak_five_nodes(cluster: Cluster) -> None:
     """Two of five nodes, the leader among them, are paused, cut off, killed and wiped together."""
     with Venue(cluster, 5, FIVE_NODE_RATE, **SHARED_HOST) as venue:
         backup = venue.start_backup()
+        venue.adapters.trouble(*TROUBLES)
         pause(cluster, cluster.roles()[:2], 0.3)
         venue.cut_off(cluster.roles()[:2], 1)
         venue.recorder.stall("live", STALL_S)
@@ -77,7 +82,7 @@ def peak_five_nodes(cluster: Cluster) -> None:
         second = cluster.leader()
         cluster.node(second, "kill forget wipe")
         venue.replace_oldest_copy()
-        venue.replace_relay()
+        venue.replace_relays()
         seal(cluster)
         bring_back(cluster, [first, second])
         venue.conclude_backup(backup)
@@ -130,16 +135,48 @@ def peak_changing_keys(cluster: Cluster) -> None:
             key("rotate", step)
             hand_out()
         key("renew", cluster.folder / "operator.key", *venue.keys.values())
-        venue.replace_relay()
+        venue.replace_relays()
         venue.recorder.crash_gateways()
         for reader in venue.recorder.readers.values():
             reader.send([b"reopen"])
+        venue.adapters.reopen()
         for _ in range(len(venue.copies)):
             venue.replace_oldest_copy()
         if not wait_until(lambda: cluster.clients.run("key", "rotate", "finish")["status"] == 0, DISCONNECT_S):
             key("rotate", "finish")
         hand_out()
         venue.observe_paths("the change of keys")
+
+
+@scenario(100, ["private loopback"], whole_stream=False)
+def adapters(cluster: Cluster) -> None:
+    """At 30,000 a second, members of a group misbehave; then the relays of groups, feeds and C programs fail."""
+    settings: dict[str, Any] = {**MODEST_SETTINGS, "segment": "1MiB"}  # Late readers thus leave memory soon.
+    with Venue(cluster, 3, ADAPTERS_RATE, **settings) as venue:
+        backup = venue.start_backup()
+        for member in "block", "crawl":
+            venue.adapters.trouble(member)
+            sleep(2 * STALL_S)
+        venue.adapters.trouble("throw", "leave")
+        venue.recorder.stall("live", STALL_S)
+        for n in range(3):
+            venue.recorder.read(f"late-{n}", part(Steps(n, 2, 3 * n)), via="AUTO", relay=venue.relay_address())
+        venue.conclude_backup(backup)
+        cluster.mark("calm ends")
+        venue.pause_relays(1)
+        leader = cluster.leader()
+        cluster.node(leader, "pause")  # The relays then die with messages in flight.
+        venue.replace_relays()
+        bring_back(cluster, [leader], "kill forget wipe start")
+        venue.adapters.reopen()
+        venue.cut_off([cluster.leader()], 1)
+        venue.replace_relays(down_s=6)  # That is longer than a message's timeout.
+        venue.replace_oldest_copy()
+        cluster.mark("break")
+        cluster.nodes(cluster.ids, "kill")
+        end_outage(cluster, cluster.ids, "forget start")
+        venue.observe_paths("the faults")
+        cluster.observe("swept bytes", metric(cluster, [venue.relay_address()], "kestrel_swept_bytes_total"))
 
 
 @scenario(70, ["private loopback"], whole_stream=False)

@@ -21,10 +21,15 @@ FETCH = "import http.client as h, sys; c = h.HTTPConnection(sys.argv[1]); c.requ
 FETCH += "print(c.getresponse().read().decode())"
 
 
+def metric(cluster: Cluster, addresses: list[str], name: str) -> float:
+    """The sum over those nodes or relays."""
+    pages = [cluster.clients.start(sys.executable, "-c", FETCH, address) for address in addresses]
+    text = "\n".join(cluster.must(page.result(), "reading metrics")["text"] for page in pages)
+    return sum(float(line.split()[-1]) for line in text.splitlines() if line.startswith(name))
+
+
 def multicast_bytes(cluster: Cluster) -> float:
-    pages = [cluster.clients.start(sys.executable, "-c", FETCH, cluster.address(n)) for n in cluster.ids]
-    text = "\n".join(cluster.must(page.result(), "reading a node's metrics")["text"] for page in pages)
-    return sum(float(line.split()[-1]) for line in text.splitlines() if line.startswith("kestrel_multicast_bytes_sent"))
+    return metric(cluster, [cluster.address(n) for n in cluster.ids], "kestrel_multicast_bytes_sent")
 
 
 def observe_multicast(cluster: Cluster, after: str) -> None:

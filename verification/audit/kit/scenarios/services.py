@@ -8,6 +8,15 @@ from kit.scenarios import scenario
 from kit.scenarios.failures import bring_back, end_outage, kill_all
 
 
+def await_last_outputs(cluster: Cluster) -> None:
+    def has_answered_all() -> bool:
+        clients = [line["client"] for line in cluster.clients.replay()["lines"] if "seq" in line]
+        return 2 * clients.count(900) >= len(clients) > 0
+
+    recorder.stop_gateways(cluster.record)
+    recorder.wait_until(has_answered_all, 30)
+
+
 @scenario(45)
 def service_copies(cluster: Cluster) -> None:
     """Each of a service's two copies is killed together with the leader; then all nodes are, and then both copies."""
@@ -26,10 +35,6 @@ def service_copies(cluster: Cluster) -> None:
             cluster.observe("copy of the service", copies.pop(0).result(0))
         copies.extend(start_copy() for _ in range(count))
 
-    def has_answered_all() -> bool:
-        clients = [line["client"] for line in cluster.clients.replay()["lines"] if "seq" in line]
-        return 2 * clients.count(900) >= len(clients) > 0
-
     copies = [start_copy(), start_copy()]
     cluster.load(rate=1000)
     for verbs in "kill", "kill forget wipe":
@@ -43,7 +48,6 @@ def service_copies(cluster: Cluster) -> None:
     replace_oldest(2)
     differing = cluster.clients.java("Tally.java", key, cluster.folder / "other-snapshots", 101, 101)
     cluster.observe("differing copy", differing.result())  # It answers only one of the gateways.
-    recorder.stop_gateways(cluster.record)
-    recorder.wait_until(has_answered_all, 30)
+    await_last_outputs(cluster)
     for copy in copies:
         cluster.observe("copy of the service", copy.result(0))
