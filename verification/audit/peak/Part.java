@@ -3,8 +3,8 @@ import io.kestrel.log.Ranges;
 import java.util.stream.LongStream;
 
 /**
- * What a reader asks for. With neither topics nor clients, it asks for every message. A {@code numbered} reader, such as
- * that of a feed, learns only each message's sequence number and bytes.
+ * What a reader asks for. With neither topics nor clients, it asks for every message. A {@code numbered} reader, such
+ * as that of a feed, learns only each message's sequence number and bytes.
  */
 record Part(Steps topics, Steps clients, boolean events, boolean numbered) {
     /** A set of evenly spaced numbers. */

@@ -8,6 +8,7 @@ import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
+import io.kestrel.transport.Key;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -75,8 +76,8 @@ public final class RecordedGroup {
 
     private void open(Console console) throws IOException {
         Cluster cluster = ClusterFile.read(console.path("cluster"));
-        group = new SubscriptionGroup(
-                Hosts.of(cluster), cluster, KeyFile.read(console.path("key")), RecordedReader.options(console, cluster));
+        Key key = KeyFile.read(console.path("key"));
+        group = new SubscriptionGroup(Hosts.of(cluster), cluster, key, RecordedReader.options(console, cluster));
         members.values().forEach(Member::join);
     }
 
@@ -111,7 +112,9 @@ public final class RecordedGroup {
 
         void join() {
             notice("joined");
-            seat = from != null ? group.join(from, filter, this) : group.join(seat.bookmark().orElseThrow(), filter, this);
+            seat = from != null
+                    ? group.join(from, filter, this)
+                    : group.join(seat.bookmark().orElseThrow(), filter, this);
         }
 
         @Override

@@ -69,7 +69,8 @@ public final class RecordedReader implements Subscriber.Handler {
     }
 
     static Subscriber.Options options(Console console, Cluster cluster) {
-        return new Subscriber.Options(Via.valueOf(console.text("via")), sources(console, cluster));
+        Via via = Via.valueOf(console.text("via"));
+        return new Subscriber.Options(via, sources(console, cluster), console.has("pinned"));
     }
 
     private static List<Long> sources(Console console, Cluster cluster) {

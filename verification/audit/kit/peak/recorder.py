@@ -66,7 +66,10 @@ class Recorder:
         return self.cluster.clients.start(*java, program, self.cluster.file, *arguments)
 
     def read(self, name: str, wanted: str = part(), **source: object) -> None:
-        """Starts a subscriber. `source` may have a `node` or a `relay`, `via`, and `live` to skip the past."""
+        """Starts a subscriber. `source` may have a `node` or a `relay`, `via`, and `live` to skip the past.
+
+        One that is `pinned` waits for its relay, where another would turn to the nodes.
+        """
         self.parts[name] = wanted
         values: dict[str, object] = {
             "name": name,

@@ -160,7 +160,8 @@ def adapters(cluster: Cluster) -> None:
         venue.adapters.trouble("throw", "leave")
         venue.recorder.stall("live", STALL_S)
         for n in range(3):
-            venue.recorder.read(f"late-{n}", part(Steps(n, 2, 3 * n)), via="AUTO", relay=venue.relay_address())
+            wanted = part(Steps(n, 2, 3 * n))  # The first has no filter.
+            venue.recorder.read(f"late-{n}", wanted, via="AUTO", relay=venue.relay_address(), pinned=True)
         venue.conclude_backup(backup)
         cluster.mark("calm ends")
         venue.pause_relays(1)
