@@ -10,6 +10,7 @@ from kit.scenarios.endings import Publisher
 from kit.scenarios.failures import bring_back, end_outage, kill_all
 
 OLD_CLIENT, OLD_MESSAGES = 1, 6000
+LOADS_NUMBER = 777
 
 
 def look_up(cluster: Cluster, client: int, seq: int, *flags: object) -> Any:
@@ -28,10 +29,17 @@ def old_numbers(cluster: Cluster) -> None:
     segments = [Path(cluster.node_folder(n), "data", f"{last >> 20 << 20:016x}.segment") for n in cluster.ids]
     if not recorder.wait_until(lambda: not any(map(Path.exists, segments)), 60):
         raise Stuck("the old numbers were still on a node after 60 s")
+    if not recorder.wait_until(lambda: f" {LOADS_NUMBER} sequenced " in (cluster.record / "pub-103").read_text(), 60):
+        raise Stuck("the load's lightest gateway had too few messages after 60 s")
     for verbs in "kill", "kill forget wipe":
         leader = cluster.leader()
         retries = Publisher(cluster, OLD_CLIENT, "--seq=1", "--timeout=30s").send(200).await_outcomes()
-        wanted = [(OLD_CLIENT, 1, "--key", own_key), (OLD_CLIENT, OLD_MESSAGES), (100, 1000), (103, 777)]
+        wanted = [
+            (OLD_CLIENT, 1, "--key", own_key),
+            (OLD_CLIENT, OLD_MESSAGES),
+            (100, LOADS_NUMBER),
+            (103, LOADS_NUMBER),
+        ]
         lookups = [look_up(cluster, *one) for one in wanted]
         retries.send(200)
         cluster.node(leader, verbs)

@@ -7,7 +7,7 @@ from kit.cluster import SETTINGS as MODEST_SETTINGS
 from kit.cluster import Cluster
 from kit.peak.adapters import TROUBLES
 from kit.peak.doctoring import DOCTORINGS
-from kit.peak.recorder import Steps, commit_position, part
+from kit.peak.recorder import Steps, await_start, commit_position, part
 from kit.peak.venue import PEAK_RATE, Venue
 from kit.recorder import wait_until
 from kit.scenarios import scenario
@@ -173,6 +173,7 @@ def adapters(cluster: Cluster) -> None:
         venue.cut_off([cluster.leader()], 1)
         venue.replace_relays(down_s=6)  # That is longer than a message's timeout.
         venue.replace_oldest_copy()
+        await_start("a copy of the service", venue.copies[-1])  # One cannot start during an outage.
         cluster.mark("break")
         cluster.nodes(cluster.ids, "kill")
         end_outage(cluster, cluster.ids, "forget start")
