@@ -96,8 +96,11 @@ def rolled_back(cluster: Cluster) -> None:
     for gateway in gateways:
         gateway.send(10).await_outcomes()
     bookmark = cluster.must(cluster.clients.replay("--bookmarks"), "a replay")["lines"][-1]["bookmark"]
-    cluster.nodes(cluster.ids, "kill forget restore")
-    bring_back(cluster, cluster.ids, "start=--moved")  # The word is false, and no node can know that.
+    cluster.nodes(cluster.ids, "kill forget restore start")
+    cluster.await_status(
+        lambda _: all("is a copy" in cluster.log_since_start(n) for n in cluster.ids), "no copy was recognised"
+    )
+    bring_back(cluster, cluster.ids, "kill start=--moved")  # The word is false, and no node can know that.
     acknowledged(cluster, 4, 1, 1000)
     for gateway in gateways:
         result = gateway.send(5).result()
