@@ -66,6 +66,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [An independent check of the data folder](check-of-the-data-folder.md)
 - [An independent check of clients' records, on file format 2](check-of-clients-records.md)
 - [The audit at the peak, and the promises that it had not covered](peak-audit.md)
+- [The audit of what is new in 0.3.0](audit-of-0.3.0.md)
 - [Trying to refute the "impossible" known issues](assumptions.md)
 - [When a checksum is not enough](checksums-are-not-enough.md)
 - [Keyed hashes on the disk](keyed-hashes-on-disk.md)
