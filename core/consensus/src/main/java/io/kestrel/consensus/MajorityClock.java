@@ -111,7 +111,7 @@ public final class MajorityClock implements EpochNanoClock {
                 Math.max(median - TOLERANCE_NS, Math.min(stampedOffset + TOLERANCE_NS, latestOffset - TOLERANCE_NS));
         latestStampOffset = majorityOffset + TOLERANCE_NS;
         long bootNs = boot.nanoTime();
-        if (pace.holds(nowNs + majorityOffset, bootNs)) {
+        if (pace.holds(nowNs + majorityOffset, nowNs, bootNs)) {
             earliestOffset = pace.believedNs(bootNs) - nowNs;
             latestStampOffset = earliestOffset;
         } else if (isBorneOut(lastStampNs)) {

@@ -21,7 +21,7 @@ final class StampPace {
 
     /** The believed time less the boot clock, or {@link #NONE}. That clock counts sleep, so waking is no step. */
     private long believedOffsetNs = NONE;
-    /** By the boot clock; {@link #NONE} unless the clocks are a step from the believed time. */
+    /** By the monotonic clock, like every timeout; {@link #NONE} unless the clocks are a step from the believed time. */
     private long steppedAtNs = NONE;
 
     private long slewFromNs = NONE;
@@ -41,13 +41,13 @@ final class StampPace {
     }
 
     /** Takes the majority's time, and returns whether it has stepped ahead too recently to be believed. */
-    boolean holds(long majorityTimeNs, long bootNs) {
+    boolean holds(long majorityTimeNs, long nowNs, long bootNs) {
         long aheadNs = believedOffsetNs == NONE ? 0 : majorityTimeNs - believedNs(bootNs);
         if (Math.abs(aheadNs) <= STEP_NS) {
             steppedAtNs = NONE;
         } else if (steppedAtNs == NONE) {
-            steppedAtNs = bootNs;
-        } else if (bootNs - steppedAtNs >= STEPOUT_NS) {
+            steppedAtNs = nowNs;
+        } else if (nowNs - steppedAtNs >= STEPOUT_NS) {
             forget();
         }
         return steppedAtNs != NONE && aheadNs > 0;

@@ -125,6 +125,17 @@ class SteppedClocksTest {
     }
 
     @Test
+    void leadersSlowBootClockDoesNotProlongTheWaitForAStep() {
+        trade(1);
+        rig.hosts.get(rig.leader()).slowBootClock(0.08);
+        step(HOUR_NS);
+
+        rig.world.runFor(STEPOUT_NS + SECOND);
+
+        assertThat(errorOfNextStampNs()).isBetween(HOUR_NS - SECOND, HOUR_NS + SECOND);
+    }
+
+    @Test
     void timerTakesAtMostTwiceItsTimeAfterAWrongTimeWasStampedAndTheTimestampsThenComeRight() {
         long stepNs = 30 * SECOND;
         step(stepNs);
