@@ -118,6 +118,27 @@ class ListOfStoresTest extends ColdScenario {
         requireWholeStream();
     }
 
+    /** The identity then lands in the bare mount point, where the node that wrote it finds it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void foundingGoesOnIfAMountWentWhileItsIdentityWasBeingWritten(int storeNumber) {
+        Bucket store = List.of(cluster.bucket, cluster.mirror).get(storeNumber);
+        store.mount();
+        store.beforeEachWrite(name -> {
+            if (name.equals(StoreIdentity.NAME)) {
+                store.unmount(_ -> true);
+            }
+        });
+        cluster.world.runFor(2 * SECOND);
+        assertThat(store.objects()).doesNotContainKey(StoreIdentity.NAME);
+
+        store.beforeEachWrite(_ -> {});
+        store.heal();
+        publish(1200);
+
+        requireWholeStream();
+    }
+
     @Test
     void readerTurnsToTheSecondStoreIfTheFirstHangs() {
         publish(1200);

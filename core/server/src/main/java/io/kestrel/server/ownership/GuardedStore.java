@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -211,12 +212,16 @@ final class GuardedStore implements Store {
     }
 
     private StoreIdentity readIdentity() {
+        StoreIdentity found = read(StoreIdentity::readFrom);
+        ownerForOtherFounders = found != null && isClaimedForOtherFounders(found) ? found.owner() : 0;
+        return found;
+    }
+
+    private <T> T read(BiFunction<Store, UnsafeBuffer, T> reader) {
         UnsafeBuffer buffer = buffers.poll();
         buffer = buffer != null ? buffer : memory.allocate(StoreIdentity.BYTES);
         try {
-            StoreIdentity found = StoreIdentity.readFrom(store, buffer);
-            ownerForOtherFounders = found != null && isClaimedForOtherFounders(found) ? found.owner() : 0;
-            return found;
+            return reader.apply(store, buffer);
         } finally {
             buffers.add(buffer);
         }
@@ -273,8 +278,23 @@ final class GuardedStore implements Store {
         return found.clusterId() == node.cluster().id() && StreamId.differ(found.streamId(), guard.streamId());
     }
 
+    /** {@link StoreProbe#NONE} if any of those stores has no probe. */
+    static long sumOfProbes(List<GuardedStore> stores) {
+        List<Long> probes =
+                stores.stream().map(each -> each.read(StoreProbe::read)).toList();
+        return probes.contains(StoreProbe.NONE)
+                ? StoreProbe.NONE
+                : probes.stream().reduce(0L, Long::sum);
+    }
+
     /** Only what this process has read is put back, so a copy of the cluster cannot take over a store that has lost its identity. */
     private StoreIdentity restoreIdentity() {
+        StoreIdentity first = guard.unfinishedFirstIdentity();
+        if (first != null) {
+            first.writeTo(store, memory);
+            guard.resumeWriting();
+            return first;
+        }
         StoreIdentity lost = identity;
         if (lost == null || !hasOwnSeal(false)) {
             throw noIdentity();

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,7 +112,7 @@ final class StoreAdoption {
             try {
                 store.check();
             } catch (UncheckedIOException e) {
-                if (store.pendingClaim() == null && !finishFirstAdoption(store)) {
+                if (store.pendingClaim() == null) {
                     throw e;
                 }
             }
@@ -121,28 +120,6 @@ final class StoreAdoption {
         return stores.stream()
                 .filter(store -> store.pendingClaim() != null || mayBeFirstStore())
                 .toList();
-    }
-
-    /**
-     * A node may have stopped after it had given only some stores of a list their first identity. That identity holds the sum of the
-     * probes that a majority read, and the probes stay until every store has it. Returns whether that store has now been given it.
-     */
-    private boolean finishFirstAdoption(GuardedStore refused) {
-        Memory memory = node.host().memory();
-        StoreIdentity first = stores.getFirst().identity();
-        if (first == null || refused.identity() != null || StoreIdentity.readFrom(refused.store, memory) != null) {
-            return false;
-        }
-        long[] probes = stores.stream()
-                .mapToLong(each -> StoreProbe.read(each.store, probeBuffer))
-                .toArray();
-        if (LongStream.of(probes).anyMatch(found -> found == StoreProbe.NONE)
-                || LongStream.of(probes).sum() != first.claim()) {
-            return false;
-        }
-        first.writeTo(refused.store, memory);
-        guard.resumeWriting();
-        return refused.check();
     }
 
     /** No earlier copy of the cluster uses a store that had no identity a moment ago. The probe shows that this is that store. */
@@ -179,18 +156,12 @@ final class StoreAdoption {
     }
 
     private long readProbes(List<GuardedStore> waiting) {
-        long sum = StoreProbe.NONE;
         for (GuardedStore guarded : waiting) {
             if (hasHeardPeers() && (guarded.pendingClaim() != null || !record.isFormatted())) {
                 StoreProbe.writeIfAbsent(guarded.store, probeBuffer, node.host().random());
             }
-            long found = StoreProbe.read(guarded.store, probeBuffer);
-            if (found == StoreProbe.NONE) {
-                return StoreProbe.NONE;
-            }
-            sum += found;
         }
-        return sum;
+        return GuardedStore.sumOfProbes(waiting);
     }
 
     private void adopt(List<GuardedStore> waiting, long knownGeneration) {
@@ -210,9 +181,12 @@ final class StoreAdoption {
                         identity.generation());
             }
         }
-        stores.forEach(GuardedStore::check);
+        // If a mount has just gone, its identity is in the bare mount point, and the probes must stay.
+        boolean isDone = stores.stream().allMatch(GuardedStore::check) && GuardedStore.sumOfProbes(waiting) == probe;
         clearIfAdoptedByOwnProbe();
-        waiting.forEach(guarded -> guarded.store.delete(StoreProbe.NAME));
+        if (isDone) {
+            waiting.forEach(guarded -> guarded.store.delete(StoreProbe.NAME));
+        }
     }
 
     private void warnIfDue() {

@@ -7,6 +7,7 @@ import io.kestrel.archive.cold.OwnObjectsStore;
 import io.kestrel.archive.cold.StallBreaker;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoreProbe;
 import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.log.History;
 import io.kestrel.log.StreamId;
@@ -285,6 +286,19 @@ public final class StoreGuard {
                         probe,
                         true)
                 .completed(streamId(), history().id(), StoreIdentity.FIRST_GENERATION);
+    }
+
+    /**
+     * A node may stop, or lose a mount, before every store has its first identity. That holds the sum of the probes that a majority
+     * read, and the probes stay until all have it. Null unless this process has read an identity that fits them.
+     */
+    StoreIdentity unfinishedFirstIdentity() {
+        return stores.stream()
+                .map(GuardedStore::identity)
+                .filter(seen -> seen != null && seen.claim() != StoreProbe.NONE)
+                .findFirst()
+                .filter(seen -> seen.claim() == GuardedStore.sumOfProbes(stores))
+                .orElse(null);
     }
 
     /** The call itself needs no clearance. Nor does a history's record, which every clone would write alike. */

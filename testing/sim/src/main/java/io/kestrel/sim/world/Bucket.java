@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -43,6 +44,7 @@ public final class Bucket {
     private Predicate<Machine> affected = machine -> false;
     private Predicate<Machine> isUnmounted = machine -> false;
     private Predicate<String> isHeld = name -> false;
+    private Consumer<String> beforeWrite = name -> {};
     private Runnable beforeDeletion = () -> {};
     private Predicate<String> hangs = name -> false;
     private Predicate<String> isRefused = name -> false;
@@ -177,6 +179,11 @@ public final class Bucket {
         beforeDeletion = observer;
     }
 
+    /** Tells that of each object's name just before a program writes it. */
+    public void beforeEachWrite(Consumer<String> observer) {
+        beforeWrite = observer;
+    }
+
     public void heal() {
         affected = machine -> false;
         isUnmounted = machine -> false;
@@ -241,6 +248,7 @@ public final class Bucket {
                 world.running.blockUntil(hangsUntilNs);
             }
             transfer(length, true);
+            beforeWrite.accept(name);
             seen().put(name, bytes);
             world.note("uploads %s", name);
             step();
