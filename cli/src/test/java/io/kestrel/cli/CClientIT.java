@@ -185,6 +185,28 @@ class CClientIT {
                 () -> kestrel.holder(23).lastSequenced() == 2);
     }
 
+    /** This process resumes as a relay would that died before it could report that. Two resumes are beyond what relays can hide. */
+    @Test
+    void gatewayResumesAfterOneUnreportedResumeButTakesALaterHolderWithItsCodeForAnother() {
+        CDriver kept = gateway(27).opened();
+        CDriver replaced = gateway(28).opened();
+        List<CDriver> both = List.of(kept, replaced);
+        both.forEach(driver -> driver.tell("offer 1 -1 10 0").awaitLine("sequenced 1"));
+
+        relay.terminate().succeeds();
+        assertThat(kestrel.resume(kestrel.holder(27), 0).lastSequenced()).isOne();
+        assertThat(kestrel.resume(kestrel.holder(28), 0).lastSequenced()).isOne();
+        Gateway later = kestrel.resume(kestrel.holder(28), 0);
+        assertThat(later.lastSequenced()).isOne();
+        both.forEach(driver -> driver.tell("offer 2 -1 10 0"));
+        startRelayUnlessItRuns();
+
+        kept.awaitLine("sequenced 2");
+        replaced.awaitLine("ended " + FENCED);
+        replaced.finish();
+        assertThat(later.publish(2, new byte[3])).isInstanceOf(Outcome.Sequenced.class);
+    }
+
     @Test
     void gatewayIsToldOfDuplicatesConflictsMistakesAndItsSuccessor() {
         Path own = cluster.addKey("thirty", "--role=publish", "--client=30");

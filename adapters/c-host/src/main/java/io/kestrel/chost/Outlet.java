@@ -41,6 +41,10 @@ final class Outlet {
         this.limit = (long) capacity - RESERVE_BYTES;
     }
 
+    long produced() {
+        return produced;
+    }
+
     boolean hasRoom(int bytes) {
         if (produced + bytes > limit) {
             long consumed = region.consumed();

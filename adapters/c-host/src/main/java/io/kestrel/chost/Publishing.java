@@ -54,6 +54,9 @@ final class Publishing implements Role, Publisher.Listener {
     private Publisher publisher;
     private boolean isOpen;
     private boolean isAttended = true;
+    /** Where the last holder that the library was given ends in the outlet. */
+    private long reportedEnd;
+
     private long nowNs;
     private long busyNs;
     private long explainDueNs = Long.MIN_VALUE;
@@ -82,7 +85,7 @@ final class Publishing implements Role, Publisher.Listener {
         Holder saved = hello.holder().orElse(null);
         this.offered = this.taken = this.answered = hello.firstOffer();
         this.connection = new Connection(host, network, cluster, hello.key, OPTIONS);
-        this.resumption = saved == null ? null : new Resumption(connection, saved, this);
+        this.resumption = saved == null ? null : new Resumption(connection, saved, this, this::report);
         if (saved == null) {
             publisher = isTwin ? connection.twin(client, this) : connection.publisher(client, this);
         }
@@ -106,7 +109,7 @@ final class Publishing implements Role, Publisher.Listener {
     }
 
     private void pollOpening() {
-        publisher = resumption == null ? publisher : resumption.poll(nowNs);
+        publisher = resumption == null ? publisher : resumption.poll(nowNs, region.consumed() >= reportedEnd);
         if (publisher == null || publisher.state() == Publisher.State.OPENING) {
             explain();
             return;
@@ -115,7 +118,10 @@ final class Publishing implements Role, Publisher.Listener {
             throw ending();
         }
         isOpen = true;
-        Holder holder = publisher.holder(0);
+        report(publisher.holder(0));
+    }
+
+    private void report(Holder holder) {
         int at = outlet.claimOpened(OPENED_BYTES);
         buffer.putLong(at + 8, holder.history());
         buffer.putInt(at + 16, holder.generation());
@@ -124,6 +130,7 @@ final class Publishing implements Role, Publisher.Listener {
         buffer.putLong(at + 32, connection.maxPayloadBytes());
         buffer.putLong(at + 40, writeLimit.firstTopic());
         buffer.putLong(at + 48, writeLimit.lastTopic());
+        reportedEnd = outlet.produced();
     }
 
     private void explain() {

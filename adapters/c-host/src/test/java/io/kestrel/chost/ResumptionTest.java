@@ -17,8 +17,8 @@ class ResumptionTest {
 
     @Test
     void resumeThatADyingRelayCouldNotReportIsStillTheSameGateway() {
-        assertThat(Resumption.expected(SAVED, holder(RESUMED_GATEWAY, 7, 77, 120)))
-                .isEqualTo(holder(RESUMED_GATEWAY, 7, 77, 100));
+        assertThat(Resumption.expected(SAVED, holder(RESUMED_GATEWAY, 6, 77, 120)))
+                .isEqualTo(holder(RESUMED_GATEWAY, 6, 77, 100));
     }
 
     @Test
@@ -26,6 +26,7 @@ class ResumptionTest {
         assertThat(endOf(SAVED, holder(GATEWAY, 6, 78, 100))).isEqualTo(Cause.FENCED);
         assertThat(endOf(SAVED, holder(RESUMED_GATEWAY, 7, 78, 100))).isEqualTo(Cause.FENCED);
         assertThat(endOf(SAVED, holder(GATEWAY, 7, 77, 100))).isEqualTo(Cause.FENCED);
+        assertThat(endOf(SAVED, holder(RESUMED_GATEWAY, 7, 77, 100))).isEqualTo(Cause.FENCED);
         assertThat(endOf(SAVED, holder(TWINS, 6, 0, 100))).isEqualTo(Cause.FENCED);
     }
 

@@ -10,7 +10,7 @@ import java.util.Optional;
  *
  * <p>The <i>stamp</i> identifies the opening. It is the generation, plus the publisher's random resume code shifted past the
  * generation's low bits. Openings that are near each other therefore never share a stamp. The code tells apart those whose
- * generations are equal because the cluster has lost or freed its record of the ID.
+ * generations are equal because the cluster has lost its record of the ID.
  */
 record PublisherName(Kind kind, int client, long stamp) {
     private static final String DIGITS = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";

@@ -6,8 +6,10 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Invariant;
 import io.kestrel.log.Section;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -36,6 +38,12 @@ public final class ClientTable implements LogState {
     /** One part in this many of the table is kept for keys with few client IDs. */
     private static final int RESERVE_DIVISOR = 8;
 
+    /** The cluster's version from which a first fence may skip generations. An earlier release could not undo that. */
+    private static final int SKIPPING_VERSION = 9;
+
+    /** One key could otherwise use up the generations of every ID that is yet to be opened. */
+    private static final int MAX_SKIPPED = Integer.MAX_VALUE / 2;
+
     private static final int CACHE_SLOTS = 4096;
     private static final int MAX_RECENT = 8192;
     private static final long MAX_RECENT_IN_ALL = 6 << 20;
@@ -49,22 +57,27 @@ public final class ClientTable implements LogState {
     private final Geometry geometry;
     private final CheckpointLimits limits;
     private final LoggedTime time;
+    private final LoggedVersion version;
     private final Int2ObjectHashMap<ClientRecord> byId = new Int2ObjectHashMap<>();
     private final List<ClientRecord> clients = new ArrayList<>();
     /** Taken out of the table by revocations that a new leader might yet cut from the log. */
-    private final List<ClientRecord> freed = new ArrayList<>();
+    private final Deque<ClientRecord> freed = new ArrayDeque<>();
 
     /** A direct-mapped cache in front of {@link #byId}, whose probing the processor cannot predict. */
     private final ClientRecord[] cache = new ClientRecord[CACHE_SLOTS];
+
+    /** The highest generation of any ID that a committed revocation has freed. */
+    int freedGeneration;
 
     private long recentInAll;
     private boolean hasForgottenTwins;
     private Consumer<ClientRecord> fenceListener = _ -> {};
 
-    ClientTable(Geometry geometry, CheckpointLimits limits, LoggedTime time) {
+    ClientTable(Geometry geometry, CheckpointLimits limits, LoggedTime time, LoggedVersion version) {
         this.geometry = geometry;
         this.limits = limits;
         this.time = time;
+        this.version = version;
     }
 
     /** Null for an ID that has never been opened. */
@@ -92,12 +105,20 @@ public final class ClientTable implements LogState {
 
     /** Whether a revocation that is not yet committed has freed that ID. Until then it must not be opened again. */
     public boolean isBeingFreed(int id) {
-        for (int i = 0; i < freed.size(); i++) {
-            if (freed.get(i).id == id) {
-                return true;
-            }
+        return freed.stream().anyMatch(client -> client.id == id);
+    }
+
+    /** The generation that the ID's next fence follows. An ID that is not in the table may have been freed, so it goes on from the highest that was. */
+    public int generationOf(int id) {
+        if (get(id) != null) {
+            return get(id).generation;
         }
-        return false;
+        return version.inForce() < SKIPPING_VERSION ? 0 : Math.min(freedGeneration, MAX_SKIPPED);
+    }
+
+    /** As {@link #freedGeneration} will be once all that the log holds is committed. */
+    int loggedFreedGeneration() {
+        return freed.stream().mapToInt(ClientRecord::generation).reduce(freedGeneration, Math::max);
     }
 
     /** The leader calls this for each message as it appends it, because each request depends on those before. */
@@ -162,7 +183,7 @@ public final class ClientTable implements LogState {
     /** @param history the ID of the leader's history, the only one in which the new holder counts */
     public ClientRecord appendFence(Appender appender, int id, long token, long beganNs, long keyId, long history) {
         ClientRecord old = get(id);
-        int generation = old == null ? 1 : old.generation + 1;
+        int generation = generationOf(id) + 1;
         Holder holder = new Holder(token, beganNs, old == null || old.opener == keyId ? keyId : 0, history);
         int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, ReplicatedState.FENCE_BYTES));
         holder.write(appender.buffer(), payload);
@@ -263,7 +284,7 @@ public final class ClientTable implements LogState {
         ClientRecord client = record.type() == Frame.FENCE ? get(record.client()) : null;
         if (client != null && record.seq() <= client.generation) {
             client.setHolder((int) record.seq() - 1, Holder.before(record));
-            if (client.generation == 0) {
+            if (client.generation == 0 || client.holder().equals(Holder.NOBODY)) {
                 remove(clients.lastIndexOf(client));
             }
         }
@@ -295,8 +316,8 @@ public final class ClientTable implements LogState {
 
     @Override
     public void onCommit(long commit) {
-        if (!freed.isEmpty() && freed.getFirst().freedAt < commit) {
-            freed.removeIf(client -> client.freedAt < commit);
+        while (!freed.isEmpty() && freed.getFirst().freedAt < commit) {
+            freedGeneration = Math.max(freedGeneration, freed.removeFirst().generation);
         }
     }
 
@@ -307,6 +328,7 @@ public final class ClientTable implements LogState {
         freed.clear();
         Arrays.fill(cache, null);
         recentInAll = 0;
+        freedGeneration = 0;
     }
 
     @Override

@@ -21,7 +21,8 @@ record Holder(long token, long beganNs, long opener, long history) {
     /** As an opener: the release that wrote the fence did not note the key, so the revocation of any key frees the unused ID. */
     static final long ANY_KEY = Long.MIN_VALUE;
 
-    static final Holder NOBODY = new Holder(0, ClientRecord.LONG_AGO, 0, 0);
+    /** What an ID's first fence replaces. No holder has its history, not even one that a loss has ended. */
+    static final Holder NOBODY = new Holder(0, ClientRecord.LONG_AGO, 0, -1);
 
     /** The holder from the batch's current frame on, which is a fence. */
     static Holder after(Batch fence) {

@@ -45,7 +45,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
         this.clusterId = clusterId;
         this.geometry = geometry;
         this.limits = CheckpointLimits.of(geometry);
-        this.clients = new ClientTable(geometry, limits, time);
+        this.clients = new ClientTable(geometry, limits, time, version);
         this.shutOutTwins = new ShutOutTwins(limits.shutOutTwins());
         this.epochs = new Epochs(limits.epochs());
 

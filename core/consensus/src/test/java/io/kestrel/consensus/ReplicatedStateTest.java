@@ -189,8 +189,11 @@ class ReplicatedStateTest {
 
     /** Few messages and few keys, so that revocations free many IDs. */
     @Property(tries = 300)
-    void freeingIdsIsUndoneAndRestoredLikeAllElse(@ForAll long seed, @ForAll @IntRange(max = 99) int keptPercent) {
-        History history = new History(seed, true);
+    void freeingIdsIsUndoneAndRestoredLikeAllElse(
+            @ForAll long seed,
+            @ForAll @IntRange(max = 99) int keptPercent,
+            @ForAll @IntRange(min = 8, max = 9) int version) {
+        History history = new History(seed, true, version);
         List<Long> uncommitted = history.starts.stream()
                 .filter(at -> at >= history.leader.commit())
                 .toList();
@@ -341,6 +344,7 @@ class ReplicatedStateTest {
 
     private static List<Object> describe(ReplicatedState replicatedState, History history) {
         List<Object> all = new ArrayList<>(List.of(replicatedState.checkpointBytes()));
+        all.add(replicatedState.clients().loggedFreedGeneration());
         all.add(history.everRevoked.stream().filter(replicatedState::isRevoked).toList());
         for (int id = 0; id < CLIENTS; id++) {
             ClientRecord client = replicatedState.clients().get(id);
@@ -368,13 +372,16 @@ class ReplicatedStateTest {
         private long firstLiveKey = 1;
 
         History(long seed) {
-            this(seed, false);
+            this(seed, false, 8);
         }
 
-        History(long seed, boolean freesIds) {
+        History(long seed, boolean freesIds, int version) {
             this.freesIds = freesIds;
             SplittableRandom random = new SplittableRandom(seed);
             Chain chain = new Chain(GEOMETRY);
+            if (freesIds) {
+                leader.version().found(version);
+            }
             for (int epoch = 1; chain.position() < 5L * GEOMETRY.segmentBytes(); epoch += 1 + random.nextInt(2)) {
                 Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 0, epoch);
                 leader.appendMarker(appender, epoch, (_, _) -> 0);

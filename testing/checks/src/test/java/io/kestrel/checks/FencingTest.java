@@ -4,6 +4,7 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Holder;
 import io.kestrel.client.Kestrel;
@@ -16,12 +17,15 @@ import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
@@ -494,6 +498,50 @@ class FencingTest {
         assertThat(second.publish(second.client.gateway(1), "one")).isInstanceOf(Outcome.Sequenced.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holderFromBeforeAnIdWasFreedFencesNoLaterOneThoughTheirCodesAreEqual(boolean nodesRestart) {
+        Holder saved = first.awaitOpen(first.client.gateway(1)).holder();
+        freeIdsOf(first);
+        if (nodesRestart) {
+            new Sender(rig, rig.outside, 2).awaitOpen().publish(10 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+            losePowerFor(SECOND);
+        }
+        Caller later = second.awaitOpen(second.client.gateway(1));
+        // As happens by chance once in 524,288 times.
+        Holder alike = new Holder(1, saved.kind(), saved.history(), saved.generation(), later.resumeCode(), 0, 0);
+
+        Desk third = new Desk(rig, SECOND);
+        assertThat(third.publish(third.client.resume(alike), "stale"))
+                .isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.FENCED.reason()));
+        assertThat(second.publish(later, "fresh")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void idsAreOpenedResumedAndSharedAsUsualOnceOthersHaveBeenFreed() {
+        Holder saved = first.awaitOpen(first.client.gateway(1)).holder();
+        freeIdsOf(first);
+
+        assertThat(second.publish(second.client.resume(saved), "stale"))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class, no -> assertThat(no.reason()).startsWith("nobody has this client ID"));
+        Holder fresh = second.awaitOpen(second.client.gateway(2)).holder();
+        assertThat(second.publish(second.client.resume(fresh), "one")).isInstanceOf(Outcome.Sequenced.class);
+        Caller twin = second.awaitOpen(second.client.twin(3));
+        Caller other = second.awaitOpen(second.client.twin(3));
+        assertThat(second.publish(twin, 1, "one")).isInstanceOf(Outcome.Sequenced.class);
+        assertThat(second.publish(other, 2, "two")).isInstanceOf(Outcome.Sequenced.class);
+
+        Program standby = rig.outside.start("standby");
+        Network network = standby.host().networks().get();
+        Connection connection =
+                new Connection(standby.host(), network, rig.cluster, second.key, Connection.Options.DEFAULTS);
+        CompletableFuture<Holder> nobody = connection.askHolder(4);
+        rig.await("the holder is told", () -> connection.poll() >= 0 && nobody.isDone());
+        assertThat(nobody.join().kind()).isEqualTo(HolderQuery.Kind.NOBODY);
+        assertThat(second.publish(second.client.takeOver(nobody.join()), "one")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
     @Test
     void openingWhoseFirstNumberSkipsAheadFencesNobody() {
         Caller live = first.awaitOpen(first.client.gateway(1));
@@ -501,6 +549,14 @@ class FencingTest {
         assertThat(second.publish(second.client.gateway(1, 5), 5, "skips"))
                 .isEqualTo(new Outcome.Unknown(5, "this number skips ahead; the client's next number is 1"));
         assertThat(first.publish(live, "one")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    /** A revocation frees IDs only in a crowded table. */
+    private void freeIdsOf(Desk desk) {
+        PlainClient crowd =
+                new PlainClient(rig.outside.start("crowd"), rig.cluster, rig.key(Grant.Role.PUBLISH, 10, 999), SECOND);
+        IntStream.range(10, 110).mapToObj(crowd::gateway).toList().forEach(desk::awaitOpen);
+        rig.revoke(desk.key);
     }
 
     private void losePowerFor(long durationNs) {

@@ -111,6 +111,11 @@ public final class PlainClient {
         return open(holder, FenceRequest.resuming(holder, 0, host.clock().nanoTime()));
     }
 
+    /** As {@link Kestrel#takeOver}. */
+    public Caller takeOver(Holder holder) {
+        return open(holder, FenceRequest.takingOver(holder, 0));
+    }
+
     /** As {@link Kestrel#takeOver}, or as {@link Kestrel#resume}. */
     public Caller replace(Caller holder, int generation, boolean resumes) {
         Holder own = holder.holder();

@@ -179,7 +179,7 @@ public final class RequestProcessor {
                     counters.increment(Counter.ROLLBACKS_REPORTED);
                     accessLog.onRollbackReport(id, HolderQuery.lostSeq(seq), keyId, nowNs);
                 }
-                value = describeHolder(clients.get(id), seq);
+                value = describeHolder(id, seq);
                 return Answer.HOLDER;
             }
             return type == Request.OPEN ? open(id, seq, keyId, in, at) : command(type, id, seq, keyId);
@@ -317,7 +317,9 @@ public final class RequestProcessor {
      */
     private Answer open(int id, long ticket, long keyId, Ring in, long at) {
         ClientRecord client = clients.get(id);
-        int generation = client == null ? 0 : client.generation();
+        boolean resumes = Open.has(in, at, Open.RESUMES);
+        // A ticket of generation 0 tells a resumption that nobody has the ID.
+        int generation = client == null && resumes ? 0 : clients.generationOf(id);
         long token = Request.token(in, at) > 0 ? Open.twinToken(generation + 1, history) : Request.token(in, at);
         if (Open.has(in, at, Open.ONE_GENERATION)
                 && generation == Open.generation(ticket) + 1
@@ -341,13 +343,12 @@ public final class RequestProcessor {
         }
         value = client == null ? 0 : client.lastSeq();
         boolean isEnded = client != null && client.isEndedByLoss(history);
-        if (isEnded && Open.has(in, at, Open.RESUMES)) {
+        if (isEnded && resumes) {
             return Answer.LOST;
         }
         // A twin joins the twins that hold the ID, and a repeated request finds its own token there.
         boolean isAkin = client != null && (client.token() == token || (token > 0 && client.token() > 0));
         boolean holds = isAkin && !isEnded;
-        boolean resumes = Open.has(in, at, Open.RESUMES);
         boolean isResumed = resumes && hasResumeCodeOf(client, token);
         if (client != null && !isAkin && resumes == isResumed) {
             Challenger challenger = resumes
@@ -375,7 +376,7 @@ public final class RequestProcessor {
             return roomWasMeasuredFor(token) ? Answer.FULL : Answer.AGAIN;
         }
         if (!isAkin && !isEnded && Open.has(in, at, Open.NEXT_CODE) && lacksNextCode(client, token)) {
-            value = describeHolder(client, HolderQuery.FENCE);
+            value = describeHolder(id, HolderQuery.FENCE);
             return Answer.HOLDER;
         }
         replicatedState.time().onReading(timeNs);
@@ -398,23 +399,21 @@ public final class RequestProcessor {
         return client != null && token < 0 && !Open.isResumption(token) && client.isHeldBy(token, history);
     }
 
-    private long describeHolder(ClientRecord client, long query) {
-        if (client == null) {
-            return 0;
-        }
+    private long describeHolder(int id, long query) {
+        ClientRecord client = clients.get(id);
         if (query == HolderQuery.LAST_SEQ) {
-            return client.lastSeq();
+            return client == null ? 0 : client.lastSeq();
         }
-        long token = client.token();
+        long token = client == null ? 0 : client.token();
         HolderQuery.Kind kind;
-        if (client.isEndedByLoss(history)) {
+        if (client == null || client.isEndedByLoss(history)) {
             kind = HolderQuery.Kind.NOBODY;
         } else if (token > 0) {
             kind = HolderQuery.Kind.TWINS;
         } else {
             kind = Open.isResumption(token) ? HolderQuery.Kind.RESUMED_GATEWAY : HolderQuery.Kind.GATEWAY;
         }
-        return HolderQuery.encode(kind, client.generation(), token < 0 ? Open.resumeCode(token) : 0);
+        return HolderQuery.encode(kind, clients.generationOf(id), token < 0 ? Open.resumeCode(token) : 0);
     }
 
     private static boolean lacksNextCode(ClientRecord client, long token) {
