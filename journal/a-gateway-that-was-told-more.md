@@ -43,5 +43,28 @@ A number cannot show the fourth and fifth rows. Only the bytes at an old positio
 compare-and-set on all three. The review that proposed this called the generation exact, but an accepted loss uses generations again, so `Holder` gained the history.
 A resume counts as begun when it is called, since a saved holder's clock means nothing in another process.
 
-One case rests on the code alone. An ID that never had a message can be freed when its key is revoked, and then counts its generations from 1 again. A later holder of the same generation has the
-same code once in 524,288 times. Closing that needs the leader to remember freed IDs, which is what freeing avoids.
+One case rested on the code alone. An ID that never had a message can be freed when its key is revoked, and then counted its generations from 1 again. A later holder of the same generation had the
+same code once in 524,288 times. We first thought that closing that needs the leader to remember freed IDs, which is what freeing avoids.
+
+## No generation is used twice
+
+It needs one number: the highest generation that was ever freed. An ID that is not in the table goes on from there.
+
+| option | verdict |
+|---|---|
+| A holder has the whole token | Still a chance, if a far smaller one, and the public record, the C library and the wire would all change. |
+| A holder has a reading of the log's clock, and the leader compares the present one's beginning | A later holder may have begun to open earlier, and checkpoints round those times. |
+| A holder without a message cannot resume once any ID has been freed | One bit, but it takes resumption from every idle gateway for good. |
+| The code is the generation of the first opening | It would repeat every time, and not by chance, wherever an earlier release's leader frees an ID. |
+| **A new ID's first generation follows the highest that was freed** | Chosen. It takes 4 bytes in a checkpoint, and only once an ID has been freed. |
+
+Three things came with it.
+
+- A fence of generation 1 no longer marks an ID's first, so its old holder does. An earlier release would undo such a fence into a line that no other node has, so generations are skipped only from version 9. What is freed before that keeps the old limit.
+- A resumption of an ID that nobody has still gets a ticket of generation 0. Clients of both releases tell "nobody has it" from "fenced" by that.
+- A key that opens one ID 2³¹ times, and is then revoked, would leave no generation for any new ID. So at most 2³⁰ are skipped.
+
+**The C library had the same hole, and a wider one,** which the manual did not state. Its relay took any resumed gateway with the saved code for its own, as relays may have died without reporting their resumes. After twins, the code is drawn afresh, so a later holder that had resumed matched once in 524,288 times.
+Now a relay replaces only a holder that the library has saved. If it finds the gateway one resumption ahead, it reports that holder, and waits until the library has read it. So a gateway is never two ahead, and one that is, is another. The program may be told that it has resumed a moment early.
+
+Tests: `FencingTest.holderFromBeforeAnIdWasFreed...`, `CClientIT.gatewayResumesAfterOneUnreportedResume...`, and `ReplicatedStateTest.freeingIdsIsUndoneAndRestoredLikeAllElse` at both versions.

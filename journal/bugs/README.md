@@ -544,3 +544,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-886: one key's filters took all the room](hang-886-one-keys-filters-took-all-the-room.md)
 - [hang-887: a sweep put off the news of an expiry](hang-887-a-sweep-put-off-the-news-of-an-expiry.md)
 - [other-888: a starved reader was told nothing](other-888-a-starved-reader-was-told-nothing.md)
+- [other-930: an upgraded node serves what the earlier release had expired](other-930-an-earlier-releases-order.md)
+- [hang-931: a slow boot clock prolonged the wait for a step of the clocks](hang-931-a-slow-boot-clock-prolonged-a-hold.md)
+- [hang-932: a mount went while a store was given its identity](hang-932-a-mount-went-while-a-store-was-adopted.md)

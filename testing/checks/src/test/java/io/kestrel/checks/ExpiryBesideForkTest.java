@@ -100,6 +100,46 @@ class ExpiryBesideForkTest extends ForkScenario {
         assertThat(survivor.state().oldest()).isLessThanOrEqualTo(writer.acknowledged.firstKey());
     }
 
+    /** A full disk can commit no order, so its node takes one from the leader as far as their seals agree. */
+    @Test
+    @Assumption("No unannounced rollback")
+    void fullNodeKeepsWhatAForksOrderCoversOfThePartThatBothShare() {
+        fork(false, false, () -> new ExpiryOperator(cluster).expireBefore(SHARED_CUT));
+        survivor.drive.fill(0);
+        cluster.writer(3).publish(300).program.kill();
+        cluster.world.runFor(SECOND);
+
+        meetTheFork(cluster.cluster);
+
+        assertThat(survivor.state().oldest()).isZero();
+    }
+
+    /** The order has an admin's key, a majority's commit and the store's seals, as a true one has. */
+    @Test
+    @Assumption("No unannounced rollback")
+    void forksOrderLeavesTheColdTierAloneWhileTheTrueNodeIsDown() {
+        begin(1, true);
+        writer.publish(1200).program.kill();
+        cluster.world.runFor(2 * SECOND);
+        List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
+        cluster.bucket.fill();
+        cluster.writer(2).publish(10).program.kill();
+        cluster.sites.forEach(Site::kill);
+        cluster.bucket.heal();
+        cluster.forgetStream();
+        cluster.stopRelayThatWouldRevealARollback();
+        for (Site site : cluster.sites.subList(0, 2)) {
+            site.comeBackWith(old.get(site.id));
+            site.start(cluster.cluster, StartMode.TRUST_DISK);
+        }
+        cluster.world.runFor(5 * SECOND);
+
+        new ExpiryOperator(cluster).expireBefore(SHARED_CUT);
+        cluster.world.runFor(30 * SECOND);
+
+        assertThat(cluster.bucket.objects().keySet()).contains(Index.name(0));
+    }
+
     /** Nothing is left to compare the logs by, so the survivor sets its own aside and copies the fork, order and all. */
     @Test
     void forksOrderPastTheTrueStreamsEndDeletesNoFileThatWasSetAside() {

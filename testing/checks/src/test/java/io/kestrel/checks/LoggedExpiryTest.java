@@ -80,6 +80,28 @@ class LoggedExpiryTest extends LossScenario {
         requireStart(CUT);
     }
 
+    /** One follower's word is all that the leader has, and a fork's node could say the same. */
+    @Test
+    @KnownIssue("other-930")
+    void upgradedLeaderThatMissedAnEarlierReleasesOrderServesNothingOfItWhileOneNodeIsDown() {
+        publishIn(Disaster.atEarlierVersion(false));
+        ExpiryOrder order = operator.orderBefore(CUT);
+        Site missed = leader();
+        List<Site> others =
+                cluster.sites.stream().filter(site -> site != missed).toList();
+        others.getFirst().kill();
+        others.forEach(site -> operator.leaveFile(site, ExpiryOrder.TYPE, order));
+        do {
+            others.getLast().start();
+            cluster.world.runFor(2 * SECOND);
+        } while (!missed.is(NodeState.Role.LEADER));
+
+        List<Disaster.Reader> readers = cluster.readersOnEveryPath(From.position(0));
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(readers).map(reader -> reader.delivered.size()).containsOnly(0);
+    }
+
     /** A new disk would copy the messages from the node that missed the order, which one follower alone would then have. */
     @Test
     void orderOfAnEarlierReleaseOutlivesADiskThatIsReplacedBeforeTheRaise() {
