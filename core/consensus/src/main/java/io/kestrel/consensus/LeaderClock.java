@@ -180,7 +180,7 @@ public final class LeaderClock {
         }
     }
 
-    /** The vote was cast before this clock started, so it gives a first {@link #maxOffsetNs}. */
+    /** The voter's boot clock had reached that when this clock started, which gives a first {@link #maxOffsetNs}. */
     void onVote(int voter, long incarnation, long voterBootNs) {
         maxOffsetsNs[voter] = startNs - voterBootNs;
         voterIncarnations[voter] = incarnation;

@@ -88,8 +88,8 @@ public final class VoterClocks {
         LeaderClock started = new LeaderClock(clock, epoch, id, members, maxUnconfirmedNs, start, bootNs);
         // So the first heartbeat bounds the clock from above too, and a successor need not mark a gap for lack of that.
         for (int voter = 0; voter < votes.length; voter++) {
-            if (votes[voter] != null) {
-                started.onVote(voter, votes[voter].incarnation, votes[voter].view.bootNs());
+            if (votes[voter] instanceof Heard(View view, long incarnation, long receivedNs)) {
+                started.onVote(voter, incarnation, view.bootNs() + bootNs - receivedNs);
             }
         }
         return started;

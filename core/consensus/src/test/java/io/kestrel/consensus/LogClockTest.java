@@ -221,6 +221,24 @@ class LogClockTest {
         assertThat(gaps).isEqualTo(1);
     }
 
+    @Test
+    void voteThatWaitedForTheElectionMakesNothingLookOlderAtItsVoter() {
+        found(5);
+        leader = members.getFirst();
+        Member early = members.get(1);
+        VoterClocks votes = new VoterClocks(leader.id, new Membership(5), leader.clock, 30 * MS);
+        votes.onVote(early.id, 1, early.clock.view());
+        realNs += 90 * MS;
+        votes.onVote(2, 1, members.get(2).clock.view());
+        running = votes.lead(++epoch, epoch - 1, log, random::nextLong);
+        mark();
+
+        exchange(early);
+
+        assertThat(early.clock.maxReadingAt(early.clock.bootNs()) - running.readNs())
+                .isBetween(0L, 2 * MS);
+    }
+
     /** A node reboots, and is paused for a day with a heartbeat in its socket. Returns the first leader, which has counted that day. */
     private Member electNodeThatIsADayBehind() {
         found(3);
