@@ -9,6 +9,7 @@ import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,7 +23,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * By how much each hop may overstate an age: the delay of the question that its source last answered, plus what that
- * source's clock has lost since. It goes by when the network's datagrams were sent and read, not by what they say.
+ * source's clock has lost since. It goes by when the network's datagrams were sent and read, not by the times in them.
  */
 public final class QuestionDelays {
     /** Stands for whichever node led, in the place of a follower's source. */
@@ -49,6 +50,7 @@ public final class QuestionDelays {
     private final UnsafeBuffer view = new UnsafeBuffer(new byte[0]);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final Map<Datagram, Sent> sent = new WeakHashMap<>();
+    private final Set<Datagram> readDemands = Collections.newSetFromMap(new WeakHashMap<>());
     private final Map<Path, Exchanges> paths = new HashMap<>();
 
     /** From a time to the greatest excess since then. */
@@ -88,7 +90,9 @@ public final class QuestionDelays {
         int type = typeOf(datagram);
         if (origin != null && isQuestion(type)) {
             onQuestion(
-                    paths.computeIfAbsent(pathOf(type, datagram.from(), datagram.to()), _ -> new Exchanges()), origin);
+                    paths.computeIfAbsent(pathOf(type, datagram.from(), datagram.to()), _ -> new Exchanges()),
+                    origin,
+                    type == DemandDecoder.TEMPLATE_ID && readDemands.add(datagram) && wantsOffer());
             return;
         }
         Exchanges path = paths.get(pathOf(type, datagram.to(), datagram.from()));
@@ -134,10 +138,14 @@ public final class QuestionDelays {
         return Machine.indexOf(host.address(0));
     }
 
-    /** Of the questions that one answer may be to, the slowest counts. One that was overtaken excuses nothing. */
-    private void onQuestion(Exchanges path, Sent origin) {
-        if (origin.atNs > path.newestSentNs) {
-            path.newestSentNs = origin.atNs;
+    /**
+     * Of the questions that one answer may be to, the slowest counts. One that was overtaken excuses nothing, unless
+     * it gets an answer of its own, and its asker has had none to a later one.
+     */
+    private void onQuestion(Exchanges path, Sent origin, boolean getsOwnAnswer) {
+        boolean isAwaited = getsOwnAnswer && (path.inForce == null || origin.atNs > path.inForce.sentNs);
+        if (origin.atNs > path.newestSentNs || isAwaited) {
+            path.newestSentNs = Math.max(path.newestSentNs, origin.atNs);
             long delayNs = world.nowNs() - origin.atNs + skippedNs - origin.skippedNs;
             path.unanswered = path.unanswered == null
                     ? new Question(origin.atNs, delayNs)
@@ -164,6 +172,11 @@ public final class QuestionDelays {
         return view.capacity() < MessageHeaderDecoder.ENCODED_LENGTH
                 ? -1
                 : header.wrap(view, 0).templateId();
+    }
+
+    /** Of the demand that {@link #typeOf} has just looked at. */
+    private boolean wantsOffer() {
+        return new DemandDecoder().wrapAndApplyHeader(view, 0, header).wantsOffer() != 0;
     }
 
     private static Path pathOf(int type, long asker, long source) {
