@@ -149,6 +149,25 @@ class RetentionGraceTest {
                 .isGreaterThan(old.sites.getLast().state().commit() - Disaster.SEGMENT_BYTES);
     }
 
+    /** The node that has deleted goes down before the new start is logged, and one of the others cannot vouch for the retention. */
+    @Test
+    void bareMajorityFindsTheStartThoughOneOfItIsInItsGrace() {
+        Disaster old = new Disaster(1, 3, true, 20 * SECOND);
+        Disaster.Writer writer = old.writer(1).publish(2000);
+        old.world.runFor(15 * SECOND);
+        writer.publish(3000);
+        old.world.runUntil(() -> !old.bucket.objects().containsKey(Index.name(0)), 30 * SECOND);
+        old.sites.forEach(Site::kill);
+        old.sites.getFirst().drive.folder().lose("retention");
+        old.sites.subList(0, 2).forEach(Site::start);
+        old.world.runFor(2 * SECOND);
+
+        Disaster.Reader reader = old.reader(From.START);
+        old.world.runFor(15 * SECOND);
+
+        assertThat(reader.delivered.keySet()).contains(writer.acknowledged.lastKey());
+    }
+
     private static Disaster putBackAFullBackupDuringTheGrace() {
         Disaster old = new Disaster(1, 3, true, 20 * SECOND);
         Disaster.Writer filler = old.writer(1).publish(1);

@@ -103,7 +103,7 @@ public final class ColdReader implements ColdSource {
 
     /** As {@link StoreReader#recordedExpiry()}, from the first store that has such a record. */
     public long recordedExpiry() {
-        return StoreReader.recordedExpiry(store, buffer);
+        return StoreReader.recordedExpiry(store, buffer, StoreReader.START_BYTES);
     }
 
     /** The size of the store's oldest segment, whatever this reader's geometry; 0 if there is none, or its imprint is damaged. */

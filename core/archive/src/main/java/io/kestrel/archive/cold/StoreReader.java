@@ -15,7 +15,7 @@ public final class StoreReader {
     /** The object that has the record of expiry: a position, and its complement. */
     private static final String START = "start";
 
-    private static final int START_BYTES = 2 * Long.BYTES;
+    static final int START_BYTES = 2 * Long.BYTES;
 
     private final Store store;
     private final Geometry geometry;
@@ -56,18 +56,24 @@ public final class StoreReader {
 
     /** How far the store says that the stream has expired; 0 if that record is missing or damaged. */
     public long recordedExpiry() {
-        return recordedExpiry(store, shared.buffer);
+        return recordedExpiry(store, shared.buffer, START_BYTES);
     }
 
-    static long recordedExpiry(Store store, UnsafeBuffer buffer) {
-        boolean isThere = store.get(START, 0, buffer, START_BYTES) == START_BYTES;
+    /** As {@link #recordedExpiry()}, but 0 unless all before that was too old, or ordered to expire. One more byte says so. */
+    public long recordedAgedEnd() {
+        return recordedExpiry(store, shared.buffer, START_BYTES + 1);
+    }
+
+    static long recordedExpiry(Store store, UnsafeBuffer buffer, int bytes) {
+        boolean isThere = store.get(START, 0, buffer, bytes) == bytes;
         return isThere && buffer.getLong(0) == ~buffer.getLong(Long.BYTES) ? buffer.getLong(0) : 0;
     }
 
-    public void recordExpiry(long end) {
+    public void recordExpiry(long end, boolean isAged) {
         shared.buffer.putLong(0, end);
         shared.buffer.putLong(Long.BYTES, ~end);
-        store.put(START, shared.buffer, START_BYTES);
+        shared.buffer.putByte(START_BYTES, (byte) 1);
+        store.put(START, shared.buffer, isAged ? START_BYTES + 1 : START_BYTES);
     }
 
     /** Null if it is missing or damaged, or has been changed since it was signed. */

@@ -38,7 +38,7 @@ final class ColdExpiry extends ColdJob {
         super(parts, network);
         this.ages = newAges(cold);
         this.start = new ColdStart(parts, network);
-        this.stored = StoredExpiry.ofEachStore(this, newAges(cold));
+        this.stored = StoredExpiry.ofEachStore(this, ages);
     }
 
     /** Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then. */
@@ -86,7 +86,10 @@ final class ColdExpiry extends ColdJob {
         if (!deleted) {
             long keptFrom = Math.min(first, oldest);
             long servedFrom = Math.max(keptFrom, tier.start());
-            parts.start.setColdAgedEnd(ages.mayExpireBefore(servedFrom) ? servedFrom : 0);
+            // Whoever deleted may have had a majority for the retention, which this node now lacks.
+            boolean isAged = ages.mayExpireBefore(servedFrom)
+                    || cold.copies().stream().anyMatch(copy -> copy.recordedAgedEnd() >= servedFrom);
+            parts.start.setColdAgedEnd(isAged ? servedFrom : 0);
             tier.setSecondSegmentStart(ages.startOf(keptFrom + segmentBytes));
         }
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);

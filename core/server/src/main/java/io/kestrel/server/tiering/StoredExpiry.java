@@ -93,7 +93,7 @@ final class StoredExpiry {
 
     private boolean write(long end) {
         try {
-            store.recordExpiry(end);
+            store.recordExpiry(end, ages.mayExpireBefore(end));
             storedEnd = end;
             return true;
         } catch (UncheckedIOException e) {
