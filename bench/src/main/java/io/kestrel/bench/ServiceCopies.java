@@ -60,7 +60,7 @@ final class ServiceCopies implements AutoCloseable {
         publishing.add(running);
     }
 
-    /** Stops the oldest publishing copy's thread. The copy closes nothing, as if its process had died. */
+    /** Stops the oldest publishing copy's thread. The copy closes nothing, as if its process had died, though its twin still sends what it was given. */
     void killPublisher() {
         Running victim = publishing.remove();
         victim.thread.close();

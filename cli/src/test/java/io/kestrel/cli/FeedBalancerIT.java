@@ -144,6 +144,7 @@ class FeedBalancerIT {
                 host.random(),
                 host.memory(),
                 () -> ForwardingNetwork.wrapping(host.networks().get(), this::countingMoves),
+                host.threads(),
                 host.resolver(),
                 host.locator(),
                 host.encryption());

@@ -2,16 +2,10 @@ package io.kestrel.service;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
-import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import org.agrona.DirectBuffer;
 
-/**
- * Compares the outputs that a copy works out with those that the stream has, and offers the ones that the stream still lacks.
- *
- * <p>An output is offered only if every earlier one has been compared here, or has been offered too, in which case the leader compares it. So nothing
- * that follows a wrong output gets in, and a copy that replays the past asks nothing of the leader.
- */
+/** Compares the outputs that a copy works out with those that the stream has. */
 final class OutputMatcher implements Subscriber.Handler {
     /** Worked out by this copy, and not yet seen in the stream. */
     final OutputQueue computed = new OutputQueue();
@@ -24,8 +18,6 @@ final class OutputMatcher implements Subscriber.Handler {
     private final int client;
     private long matched;
     private long lastObserved;
-    private long nextOffer;
-    private long nextOfferSeq;
 
     OutputMatcher(int client) {
         this.client = client;
@@ -106,29 +98,5 @@ final class OutputMatcher implements Subscriber.Handler {
                             + " began before the inputs' did, or reconcile them and give every copy keepOutputsOfLostInputs("
                             + historyStart + "L).");
         }
-    }
-
-    /** Offers the computed outputs before that address, and returns how many the twin accepted. */
-    int offer(Publisher twin, long end) {
-        twin.confirmThrough(matched);
-        if (nextOfferSeq <= matched) {
-            nextOfferSeq = matched + 1;
-            nextOffer = computed.head();
-        }
-        int count = 0;
-        while (nextOffer < end
-                && nextOfferSeq > twin.lastSequenced()
-                && twin.offer(
-                                nextOfferSeq,
-                                computed.topic(nextOffer),
-                                computed.buffer,
-                                computed.offset(nextOffer),
-                                computed.length(nextOffer))
-                        == Publisher.Offer.ACCEPTED) {
-            nextOffer = computed.next(nextOffer);
-            nextOfferSeq++;
-            count++;
-        }
-        return count;
     }
 }

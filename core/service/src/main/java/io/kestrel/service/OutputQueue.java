@@ -55,6 +55,14 @@ final class OutputQueue {
         return entry;
     }
 
+    /** Becomes a copy of that queue's entries between those addresses, which they keep. */
+    void copy(OutputQueue other, long first, long end) {
+        base = first;
+        head = first;
+        tail = end;
+        buffer.putBytes(0, other.buffer.byteArray(), other.index(first), (int) (end - first));
+    }
+
     void removeFirst() {
         head = next(head);
     }

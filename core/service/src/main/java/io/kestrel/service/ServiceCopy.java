@@ -27,14 +27,15 @@ import org.agrona.IoUtil;
  * One copy of a {@link Service}, for a caller that has a thread of its own to poll it. Most programs use {@link ServiceRunner} instead.
  *
  * <p>A copy reads the inputs and the service's outputs with a subscriber each, and compares every output with its own. Two subscribers keep its memory bounded, even
- * where the outputs were written hours after their inputs. Once {@linkplain #promote promoted}, it also publishes what is missing, as one of the client ID's twins.
+ * where the outputs were written hours after their inputs. Once {@linkplain #promote promoted}, it also publishes what is missing, as one of the client ID's twins,
+ * on a second thread that it takes from the inputs' host.
  */
 public final class ServiceCopy implements Worker, AutoCloseable {
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /**
      * After a handler of this long, no input is taken until its outputs are in the stream, or for this long again. The
-     * twin may have lost its session meanwhile, and making another takes several polls.
+     * outputs' reader, for which they may wait, can have lost its session meanwhile, and making another takes several polls.
      */
     private static final long SLOW_HANDLER_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -196,6 +197,17 @@ public final class ServiceCopy implements Worker, AutoCloseable {
      */
     @Override
     public int doWork() {
+        try {
+            return cycle();
+        } catch (Throwable failure) {
+            if (publisher != null) {
+                publisher.stop();
+            }
+            throw failure;
+        }
+    }
+
+    private int cycle() {
         if (restUntilNs != Long.MIN_VALUE
                 && (matcher.computed.isEmpty() || setup.inputs.host.clock().nanoTime() >= restUntilNs)) {
             restUntilNs = Long.MIN_VALUE;
@@ -233,10 +245,9 @@ public final class ServiceCopy implements Worker, AutoCloseable {
 
     @Override
     public long patienceNs() {
-        long patienceNs = Math.min(
+        return Math.min(
                 wantsInputs() ? inputs.patienceNs() : MAX_SLEEP_NS,
                 wantsOutputs() ? outputs.patienceNs() : MAX_SLEEP_NS);
-        return publisher == null ? patienceNs : Math.min(patienceNs, publisher.patienceNs());
     }
 
     @Override

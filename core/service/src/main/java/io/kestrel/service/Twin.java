@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
 /** A copy's share in the service's client ID. Outcomes are ignored: the client resends a twin's messages until they are in, and the copy reads them back. */
 final class Twin implements Publisher.Listener, AutoCloseable {
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long DIAGNOSIS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final String OUT_OF_REACH = "the leader is out of its reach, or has no room; check `kestrel status`";
     private static final String TABLE_FULL =
             "the cluster has no room for another client ID; revoke the key that has filled its table, or try a key for at most "
                     + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
@@ -20,10 +22,15 @@ final class Twin implements Publisher.Listener, AutoCloseable {
 
     private final ServiceCopy.Access access;
     private final Connection connection;
+    private final Runnable onOpened;
     private long retryNs;
-    private long outputsAtOpening = Long.MAX_VALUE;
+    private long diagnosisDueNs = Long.MIN_VALUE;
+    private volatile long outputsAtOpening = Long.MAX_VALUE;
+    private volatile boolean isReady;
+    private volatile String whyUnanswered = OUT_OF_REACH;
 
-    Twin(ServiceCopy.Access access, Network network, int client) {
+    Twin(ServiceCopy.Access access, Network network, int client, Runnable onOpened) {
+        this.onOpened = onOpened;
         this.access = access;
         this.connection = access.connect(network);
         open(client);
@@ -36,12 +43,14 @@ final class Twin implements Publisher.Listener, AutoCloseable {
 
     /** @throws KestrelException if it can never publish again. After a conflict it does not, as the {@link OutputMatcher} is about to say more. */
     int poll() {
-        int work = connection.poll();
+        long nowNs = access.host().clock().nanoTime();
+        int work = connection.poll(nowNs);
+        diagnose(nowNs);
         if (publisher.foundClientTableFull()) {
             throw cannotPublish(publisher.client(), TABLE_FULL);
         }
         if (publisher.state() == Publisher.State.REFUSED && publisher.endedBy().orElse(null) == Failure.FULL) {
-            if (access.host().clock().nanoTime() >= retryNs) {
+            if (nowNs >= retryNs) {
                 open(publisher.client());
             }
             return work;
@@ -57,27 +66,38 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         }
         if (outputsAtOpening == Long.MAX_VALUE && publisher.state() == Publisher.State.OPEN) {
             outputsAtOpening = publisher.lastSequenced();
+            onOpened.run();
         }
         return work;
     }
 
-    /** {@link Long#MAX_VALUE} until it has opened. */
+    /** Any thread: {@link Long#MAX_VALUE} until it has opened. */
     long outputsAtOpening() {
         return outputsAtOpening;
     }
 
-    /** Whether it has the client ID, and a session with some node. */
+    /** Any thread: whether it has the client ID, and a session with some node. */
     boolean isReady() {
-        return publisher.state() == Publisher.State.OPEN && connection.hasSession();
+        return isReady;
     }
 
-    /** A clause for an alert. */
+    /** Any thread: a clause for an alert. */
     String whyUnanswered() {
-        return connection
-                .rejection()
-                .map(why -> "a node turned it away, as " + why.advice())
-                .or(connection::versionMismatch)
-                .orElse("the leader is out of its reach, or has no room; check `kestrel status`");
+        return whyUnanswered;
+    }
+
+    private void diagnose(long nowNs) {
+        if (isReady != (publisher.state() == Publisher.State.OPEN && connection.hasSession())) {
+            isReady = !isReady;
+        }
+        if (nowNs >= diagnosisDueNs) {
+            diagnosisDueNs = nowNs + DIAGNOSIS_GAP_NS;
+            whyUnanswered = connection
+                    .rejection()
+                    .map(why -> "a node turned it away, as " + why.advice())
+                    .or(connection::versionMismatch)
+                    .orElse(OUT_OF_REACH);
+        }
     }
 
     long patienceNs() {

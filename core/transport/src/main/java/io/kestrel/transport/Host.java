@@ -29,6 +29,7 @@ public record Host(
         RandomGenerator random,
         Memory memory,
         Supplier<Network> networks,
+        Threads threads,
         LongUnaryOperator resolver,
         ToLongFunction<String> locator,
         KnownMembers knownMembers,
@@ -42,6 +43,7 @@ public record Host(
             RandomGenerator random,
             Memory memory,
             Supplier<Network> networks,
+            Threads threads,
             LongUnaryOperator resolver,
             ToLongFunction<String> locator,
             Encryption encryption) {
@@ -53,13 +55,14 @@ public record Host(
                 random,
                 memory,
                 networks,
+                threads,
                 resolver,
                 locator,
                 new KnownMembers(),
                 encryption);
     }
 
-    /** For a world without host names or sleep. */
+    /** For a world without host names, sleep or further threads. */
     public Host(
             NanoClock clock,
             EpochNanoClock wallClock,
@@ -74,6 +77,9 @@ public record Host(
                 random,
                 memory,
                 networks,
+                (worker, _, _) -> {
+                    throw new UnsupportedOperationException("This host has no thread for " + worker.name() + ".");
+                },
                 LongUnaryOperator.identity(),
                 Address::parse,
                 new Encryption(JdkAesGcm::new, () -> random.nextLong()));
@@ -86,7 +92,18 @@ public record Host(
 
     public Host with(Encryption other) {
         return new Host(
-                clock, bootClock, ticks, wallClock, random, memory, networks, resolver, locator, knownMembers, other);
+                clock,
+                bootClock,
+                ticks,
+                wallClock,
+                random,
+                memory,
+                networks,
+                threads,
+                resolver,
+                locator,
+                knownMembers,
+                other);
     }
 
     public Host with(Memory other) {
@@ -98,6 +115,7 @@ public record Host(
                 random,
                 other,
                 networks,
+                threads,
                 resolver,
                 locator,
                 knownMembers,

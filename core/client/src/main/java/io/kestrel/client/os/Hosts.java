@@ -14,6 +14,7 @@ import io.kestrel.transport.os.ImpairedNetwork;
 import io.kestrel.transport.os.IsolationSwitch;
 import io.kestrel.transport.os.Libcrypto;
 import io.kestrel.transport.os.UdpNetwork;
+import io.kestrel.transport.os.WorkerThread;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -58,6 +59,7 @@ public final class Hosts {
                 random,
                 new HostMemory(sharedMemoryFolder(cluster)),
                 networks,
+                WorkerThread::start,
                 names::current,
                 text -> names.address(Endpoint.parse(text)),
                 new Encryption(Libcrypto::newCipher, random::nextLong));

@@ -6,6 +6,7 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -41,6 +42,7 @@ public final class Program {
                 this::nextRandom,
                 memory,
                 this::newNetwork,
+                (worker, _, onFailure) -> startThread(worker, onFailure),
                 address -> address,
                 Address::parse,
                 world.ciphers.newEncryption(stream("salts")));
@@ -134,6 +136,13 @@ public final class Program {
     private long nextRandom() {
         Task task = world.running;
         return (task != null && task.program == this ? task.entropy : entropy).nextLong();
+    }
+
+    private AutoCloseable startThread(Worker worker, Consumer<Throwable> onFailure) {
+        Task task = new Task(this, worker);
+        task.onFailure = onFailure;
+        tasks.add(task);
+        return task::stop;
     }
 
     private Network newNetwork() {

@@ -1,6 +1,7 @@
 package io.kestrel.sim.world;
 
 import io.kestrel.transport.Worker;
+import java.util.function.Consumer;
 
 /** A worker's thread. It runs when woken, when a datagram waits, or when its patience is up, but always a bit late. */
 public final class Task {
@@ -17,6 +18,9 @@ public final class Task {
     /** What the worker's own code gets from its host's generator. */
     final RandomStream entropy;
 
+    /** Is told of an exception, which then ends only this thread. If null, an exception ends the process. */
+    Consumer<Throwable> onFailure;
+
     private final World world;
     private final Worker worker;
     private final SimNetwork network;
@@ -29,6 +33,7 @@ public final class Task {
     private long storeAnswersNs;
     private long workNs;
     private boolean inCycle;
+    private boolean isStopped;
     private boolean woken;
     private int sleeplessCycles;
     private boolean mayBlock;
@@ -111,6 +116,10 @@ public final class Task {
         }
     }
 
+    void stop() {
+        isStopped = true;
+    }
+
     boolean isInCycle() {
         return inCycle || coroutine != null;
     }
@@ -134,7 +143,7 @@ public final class Task {
     }
 
     private void cycle() {
-        if (world.nowNs() < dueNs || inCycle || !program.isAlive()) {
+        if (world.nowNs() < dueNs || inCycle || isStopped || !program.isAlive()) {
             return;
         }
         dueNs = NEVER;
@@ -174,7 +183,17 @@ public final class Task {
     private void work() {
         woken = false;
         network.endSleep();
-        int done = worker.doWork();
+        int done;
+        try {
+            done = worker.doWork();
+        } catch (RuntimeException failure) {
+            if (onFailure == null) {
+                throw failure;
+            }
+            stop();
+            onFailure.accept(failure);
+            return;
+        }
         if (done > 0) {
             hold(done * workNs);
             sleeplessCycles = 0;
