@@ -7,7 +7,15 @@ import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 
 /** Another network, whose sockets are opened in some other way. */
-public record ForwardingNetwork(Network network, LongFunction<Socket> opener) implements Network {
+public class ForwardingNetwork implements Network {
+    private final Network network;
+    private final LongFunction<Socket> opener;
+
+    public ForwardingNetwork(Network network, LongFunction<Socket> opener) {
+        this.network = network;
+        this.opener = opener;
+    }
+
     /** With every socket wrapped. */
     public static Network wrapping(Network network, UnaryOperator<Socket> wrap) {
         return new ForwardingNetwork(network, address -> wrap.apply(network.open(address)));

@@ -1,6 +1,5 @@
 package io.kestrel.transport.os;
 
-import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
@@ -15,13 +14,12 @@ import org.agrona.concurrent.NanoClock;
  * reordered datagram is held a millisecond longer, so that others pass it. There is no thread: what is due leaves during
  * the owner's next call.
  */
-public final class ImpairedNetwork implements Network {
+public final class ImpairedNetwork extends ForwardingNetwork {
     static final long REORDER_HOLD_NS = 1_000_000;
 
     private static final int MIN_LINE_BYTES = 8 << 20;
     private static final int MAX_LINE_BYTES = 512 << 20;
 
-    private final Network network;
     private final Impairment impairment;
     private final NanoClock clock;
     private final RandomGenerator random;
@@ -33,7 +31,7 @@ public final class ImpairedNetwork implements Network {
     private Socket unflushed;
 
     public ImpairedNetwork(Network network, Impairment impairment, NanoClock clock, long seed) {
-        this.network = network;
+        super(network, network::open);
         this.impairment = impairment;
         this.clock = clock;
         random = new SplittableRandom(seed);
@@ -45,63 +43,23 @@ public final class ImpairedNetwork implements Network {
 
     @Override
     public Socket open(long address) {
-        Socket socket = network.open(address);
+        Socket socket = super.open(address);
         sockets.put(nextSocketId, socket);
         return new ImpairedSocket(nextSocketId++, socket);
     }
 
     @Override
-    public void sharePort(int port) {
-        network.sharePort(port);
-    }
-
-    @Override
-    public int routeMtu(long to) {
-        return network.routeMtu(to);
-    }
-
-    @Override
     public void select() {
         sendWhatIsDue();
-        network.select();
+        super.select();
     }
 
     @Override
     public void await(long timeoutNs) {
         sendWhatIsDue();
         long nowNs = clock.nanoTime();
-        network.await(Math.min(timeoutNs, Math.min(delayed.waitNs(nowNs), reordered.waitNs(nowNs))));
+        super.await(Math.min(timeoutNs, Math.min(delayed.waitNs(nowNs), reordered.waitNs(nowNs))));
         sendWhatIsDue();
-    }
-
-    @Override
-    public long sleptNs() {
-        return network.sleptNs();
-    }
-
-    @Override
-    public void prepareForBursts() {
-        network.prepareForBursts();
-    }
-
-    @Override
-    public void giveWay() {
-        network.giveWay();
-    }
-
-    @Override
-    public CloseGuard closeGuard(Runnable release) {
-        return network.closeGuard(release);
-    }
-
-    @Override
-    public void wake() {
-        network.wake();
-    }
-
-    @Override
-    public void close() {
-        network.close();
     }
 
     private void sendWhatIsDue() {
