@@ -64,6 +64,7 @@ public final class CommitWindow {
     private boolean isTimingProbe;
 
     private long probeDueNs;
+    /** How long a commit takes when little else is under way. */
     private long baseNs;
     /** The mean stall of a batch while the window is narrow. */
     private long stallNs;
@@ -117,11 +118,6 @@ public final class CommitWindow {
     /** Whether commits have been slow, and the window is what holds gateways back. */
     public boolean isNarrow() {
         return isNarrow;
-    }
-
-    /** How long a commit takes when little else is under way. */
-    long baseNs() {
-        return baseNs;
     }
 
     /** The best rate of late. */
