@@ -100,3 +100,41 @@ Even so, two runs of three stayed behind. A copy that has fallen out of memory r
 
 Two other ways were rejected on paper. Taking the outputs from the pass over the inputs saves work only while the copy is level, so one that fell behind would never recover.
 Counting the twin's acknowledgments as matches would leave a copy blind to what another copy has logged first.
+
+## The second thread, finished
+
+`TwinWorker` runs the twins. The copy's thread still decides what may be sent, and lends it a run of outputs through a mailbox of one slot.
+
+| question | chosen | the other way |
+|---|---|---|
+| Who starts the thread? | The `Host`, through `Threads`, as it supplies networks. The simulator gives a task, so every existing test of services runs the two threads unchanged. | `promote` could return a second worker for the caller to run. A caller that forgot it would compile, and never publish. |
+| Where does an alert get its reason? | The twin's thread writes the clause to a volatile field ten times a second, and the copy alerts. | Alerting from the twin's thread needs the readers' state there, and calls the listener from two threads. |
+| What if the stream overtakes a run? | The twin gives it back, and the copy numbers a new one. | The trial skipped through it. That is wrong after `keepOutputsOfLostInputs`, where a logged output takes a number and none of the run's entries: later outputs would have gone under wrong numbers. This was found by reading. |
+| When does the twin get its first run? | Once it is open, and the copy has agreed with all that the stream had then. | At once. A twin that opened after a loss, while a slow handler kept the copy from noticing, would publish the outputs of lost inputs. |
+| What if the copy fails? | It ends the twin's thread before it throws. | That thread would keep the program alive. |
+
+The trial also never woke the copy when the mailbox came free, so the last outputs of a burst could wait for its next timeout.
+
+**Figures,** with the command above, old and new in turn on one 32-core virtual machine. No result was wrong. The rate is again 12 / (12 + L) of what was offered.
+
+| orders offered | build | the early result's p50, in three runs | orders a second |
+|--:|---|---|--:|
+| 1.4M | one thread | 4.8, 2.3, 2.5 s | 1.00 to 1.18M |
+| | two | 0.32 ms, 0.36 s, 0.24 ms | held in two runs, and 1.36M |
+| 2M, on a host that withheld 41 to 88 core-seconds in each round | one thread | stopped in all three, as its inputs had expired | |
+| | two | 3.5, 3.9, 3.9 s | 1.51 to 1.55M |
+| 2M, with the compiler's default limits on traps, which `kestrel bench` sets to 0 | two | 2.0, 1.2, 0.32 s | 1.72 to 1.95M |
+
+The last row is from the quiet sitting of the first, so the flags' own share is not known. In the two runs that held 1.4M, the early result took 1.6 to 1.8 times the acknowledgment's p50 of 0.15 to 0.18 ms.
+At 100k on disk, on the busy host, the early result over the acknowledgment was 0.99 to 1.00 at p50 and 1.01 to 1.10 at p99 with one thread, and 0.95 to 1.01 and 0.92 to 1.12 with two. The second thread spins, so the process takes 0.7 to 1.2 cores more there.
+
+**The peak is still missed.** We had expected the trial's 1.8 to 2.0M. The trial stood on "Read the clock once for a burst of offers", which helps only the twin's thread, so that is not the reason; the hosts differ by more.
+In a profile on a crowded machine, the working samples were 464 on the copy's thread (286 for the inputs and the handler, 141 for reading and comparing the outputs), 235 on the twin's, and 250 on the gateway's.
+
+| next step, not built | what the samples promise | why not |
+|---|--:|---|
+| Read and compare the outputs on the twin's thread | 1.24x | That thread becomes the limit. |
+| Do so on a third thread | 1.43x | Early outputs, snapshots and a handler's failure all need the comparison's state, and would have to act on an old view of it. A copy that only compares would need two threads. It is the way to the peak. |
+| Mark an input's two outputs without the map of topics | 1.06x | A special case, for less than the runs differ. |
+
+**Checks.** `TwinThreadTest` has an output resent while the next handler runs, and the thread ended by a failure. The first `kestrel chaos` failed before any service ran: with a load average near 190, its nodes had not started after 20 s.
