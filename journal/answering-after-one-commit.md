@@ -138,3 +138,6 @@ In a profile on a crowded machine, the working samples were 464 on the copy's th
 | Mark an input's two outputs without the map of topics | 1.06x | A special case, for less than the runs differ. |
 
 **Checks.** `TwinThreadTest` has an output resent while the next handler runs, and the thread ended by a failure. The first `kestrel chaos` failed before any service ran: with a load average near 190, its nodes had not started after 20 s.
+The same seed on cores of its own ran for 120 s and broke no promise, with 60,590 outputs taken early and 21 faults of the copies. The simulator's random runs have no service, so the two scripted tests with random faults also ran on 200 further seeds each.
+One of those 400 failed: on seed 197 of `EarlyOutputTest`, every output was taken once and in order, but none early, and the test demands one. Its 30 faults come within a second, and the trace shows the copies waiting for inputs, not for the twin.
+On 24 seeds around it, the early outputs were 30 to 444 of 600 with one thread, and otherwise 112 to 378 with two.
