@@ -100,6 +100,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [One write in flight, from a copy](writes-in-flight.md)
 - [Long writes stop at a block's end](whole-blocks.md)
 - [Power cuts on the new disk path](power-cuts.md)
+- [Power cuts while the stream expires](power-cuts-with-expiry.md)
 - [Polling for the log's writes](polled-writes.md)
 - [The core that finishes writes](the-core-that-finishes-writes.md)
 - [Which file the next write goes into](spare-segments.md)
