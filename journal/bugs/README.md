@@ -548,4 +548,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-931: a slow boot clock prolonged the wait for a step of the clocks](hang-931-a-slow-boot-clock-prolonged-a-hold.md)
 - [hang-932: a mount went while a store was given its identity](hang-932-a-mount-went-while-a-store-was-adopted.md)
 - [hang-933: a node's grace hid the stream's start](hang-933-a-grace-hid-the-start.md)
-- [wrong-934: two notices of falling behind that no question's delay explained](wrong-934-two-early-notices.md)
+- [wrong-934: three notices of falling behind that no question's delay explained](wrong-934-early-notices.md)

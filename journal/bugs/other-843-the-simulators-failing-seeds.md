@@ -25,3 +25,5 @@ An independent reader found that this eased the check: a delay of 5 to 10 s coul
 **Test.** `LastingFaultTest` scripts the standby and the replay, which are expected to fail.
 
 **A wrong guess.** The stalled replay looked like the work of the disk's scheduler, which had in fact admitted all the reads that it may.
+
+**Seen again** on fed69beb, in 1 of 39,000 seeds: in 10022790 a full standby waited beside three stores that rotted.

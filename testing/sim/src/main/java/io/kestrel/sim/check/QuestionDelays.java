@@ -7,6 +7,7 @@ import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
+import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
 import java.util.Collections;
@@ -193,8 +194,10 @@ public final class QuestionDelays {
         return type == OfferDecoder.TEMPLATE_ID || type == HeartbeatDecoder.TEMPLATE_ID;
     }
 
+    /** A follower also dates the commits that come with the log's bytes, by the last heartbeat's answer. */
     private static boolean isBetweenNodes(int type) {
         return type == ReportDecoder.TEMPLATE_ID
+                || type == ReplicateDecoder.TEMPLATE_ID
                 || type == VoteDecoder.TEMPLATE_ID
                 || type == HeartbeatDecoder.TEMPLATE_ID;
     }

@@ -1,6 +1,6 @@
-# wrong-934: two notices of falling behind that no question's delay explained
+# wrong-934: three notices of falling behind that no question's delay explained
 
-**Found by** the random simulator, on two of 50,000 seeds of fed69beb. `behind_after` was 200 ms. Both notices were early, which [is allowed](../never-late.md) only by a question's delay.
+**Found by** the random simulator, on three of 39,000 seeds of fed69beb. `behind_after` was 200 ms. All were early, which [is allowed](../never-late.md) only by a question's delay.
 
 ## 10024798: a vote that had waited
 
@@ -27,3 +27,13 @@ A reader was told at a message of 192 ms, just after a storm with 14 ms of jitte
 | **The checker counts an overtaken demand, if it asks for an offer, is read for the first time, and no later one has been answered** | Chosen. That is the delay which the assumption "Quick questions" names. |
 
 The seed holds with that change alone, and 10024798 still fails with it.
+
+## 10035175: the checker again
+
+A reader was told at a message of 6 ms. The leader had just woken from a pause, and had answered a report that had waited 195 ms in its socket. Printing the follower's dates showed just that excess, for three commits, until the next heartbeat.
+
+**Cause.** The checker noted a follower's excess only when it read a heartbeat, and counts only what was noted since the message's append. This message was appended and committed between two heartbeats. A reader's excess is noted at every datagram from its source.
+
+**Fix.** A follower's is now also noted at each datagram of the log. The seed holds with that change alone, and 10024798 still fails with both changes to the checker.
+
+**A wrong guess.** The leader's clock had leapt by days during the pause, but that fault moves only the wall clock.
