@@ -24,13 +24,6 @@ import org.agrona.concurrent.NanoClock;
  * handler, and its position is then exact. So members move between readers with no gap or repeat.
  */
 final class GroupReader implements Subscriber.Handler {
-    /** A member is slow if it is caught in its handler at so many of {@link #TICKS_PER_WINDOW} ticks while a live reader loses ground or a replay crawls. */
-    private static final int STRIKES = 4;
-
-    private static final int TICKS_PER_WINDOW = 16;
-    /** A replay crawls if its handlers take a tick for less. With a tick of 4 ms, that is about the stream's peak. */
-    private static final int REPLAY_BYTES_PER_TICK = 1 << 20;
-
     /** Ends a poll early. A subscriber goes on with the next message. */
     private static final class SliceEnded extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -52,7 +45,7 @@ final class GroupReader implements Subscriber.Handler {
     private final Turns turns;
     private final Consumer<GroupMember> onLeft;
     private final NanoClock tick;
-    private final long harmfulLagNs;
+    private final SlowMemberDetector slowMembers;
     private final long segmentBytes;
 
     private final Block block = new Block();
@@ -84,10 +77,6 @@ final class GroupReader implements Subscriber.Handler {
     /** The tick has changed since the age of a message was last checked. */
     private boolean mayBeStale;
 
-    private int ticks;
-    private long lagAtTickNs;
-    private long passedAtTick;
-
     /** @param onLeft takes each member that has failed, or must go to another reader */
     GroupReader(
             Subscriber subscriber,
@@ -100,7 +89,7 @@ final class GroupReader implements Subscriber.Handler {
         this.awaitsTime = from.kind() == From.Kind.TIME;
         this.turns = turns;
         this.tick = tick;
-        this.harmfulLagNs = SubscriberGroup.harmfulLagNs(cluster);
+        this.slowMembers = new SlowMemberDetector(subscriber, slots, cluster);
         this.segmentBytes = cluster.settings().segmentBytes();
         this.onLeft = onLeft;
         this.blockBacklog = subscriber.cursor.backlog.downstream();
@@ -127,7 +116,7 @@ final class GroupReader implements Subscriber.Handler {
 
     /** A reader whose handler has just returned from a long call still counts as live, so that alone is not enough. */
     boolean isLevel() {
-        return subscriber.isLive() && subscriber.hasCurrentSource() && subscriber.lagNs() <= harmfulLagNs;
+        return subscriber.isLive() && subscriber.hasCurrentSource() && subscriber.lagNs() <= slowMembers.harmfulLagNs;
     }
 
     List<GroupMember> members() {
@@ -439,7 +428,7 @@ final class GroupReader implements Subscriber.Handler {
     private void endTurn(GroupMember member) {
         turns.end();
         if (checkTick() && isServed(member)) {
-            blame(member);
+            slowMembers.onTick(member, passed, slots.count + waiting.size() > 1);
         }
         attendToFlagged();
     }
@@ -466,24 +455,6 @@ final class GroupReader implements Subscriber.Handler {
         hasTicked = true;
         mayBeStale = true;
         return true;
-    }
-
-    /** As in a sampling profiler, the kernel's tick shows who takes the time, and no call needs a clock of its own. */
-    private void blame(GroupMember member) {
-        if (++ticks % TICKS_PER_WINDOW == 0) {
-            Arrays.stream(slots.members).filter(Objects::nonNull).forEach(each -> each.strikes = 0);
-        }
-        long lagNs = subscriber.lagNs();
-        // A fast stream may leave memory well before it is stale.
-        boolean isHarmful = subscriber.isLive()
-                ? lagNs > lagAtTickNs && (lagNs > harmfulLagNs || subscriber.lagBytes() > segmentBytes / 2)
-                : passed - passedAtTick < REPLAY_BYTES_PER_TICK && slots.count + waiting.size() > 1;
-        lagAtTickNs = lagNs;
-        passedAtTick = passed;
-        if (isHarmful && ++member.strikes >= STRIKES) {
-            member.strikes = 0;
-            member.stepAside();
-        }
     }
 
     private void endSliceIfDue() {
