@@ -15,14 +15,11 @@ import org.agrona.collections.Long2LongCounterMap;
 
 /**
  * What the feeds of one node or relay share. A node's first feed has the well-known port, and deals new readers out to the others'
- * ports. It deals a crowd at a time, so that a few readers keep one thread busy. A relay's feeds all have one address, and the kernel deals; a
+ * ports. It deals subscribers a crowd at a time, so that a few readers keep one thread busy. A relay's feeds all have one address, and the kernel deals; a
  * {@link FeedBalancer} then evens out their shares.
  */
 public final class FeedGroup {
     private static final int CROWD = 64;
-
-    /** So many relays or peers count as a crowd. A thread can send each of them three times the stream's peak rate. */
-    private static final int COPIES_PER_FEED = 2;
 
     private static final int PLACES_FOR_PEERS = 64;
     /** A session can be closed only by its own feed, so one that displaces it is let in first. */
@@ -51,6 +48,10 @@ public final class FeedGroup {
 
     private final Long2LongCounterMap rangesByKey = new Long2LongCounterMap(0);
     private final AtomicLong offers = new AtomicLong();
+    /** By feed: its sessions with relays and peers at its last count, and those that it has been dealt since. */
+    private final int[] copies;
+
+    private int nextCopyFeed;
     private int peers;
     private int busyFeeds;
     private long dealt;
@@ -63,19 +64,23 @@ public final class FeedGroup {
         this.freshTickets = new FreshTickets(host.clock().nanoTime());
         this.forwardingLimit = new ForwardingLimit(host.clock().nanoTime());
         this.addresses = addresses;
+        this.copies = new int[addresses.size()];
         this.maxSessions = settings.maxSessions();
     }
 
     /**
      * It counts challenges, not sessions: readers that come all at once are challenged before any has a session. A busy
-     * feed is passed over if there is another, as a catch-up needs most of a thread.
+     * feed is passed over if there is another.
      */
     synchronized int assignPort(boolean keepsCopy) {
-        while (Integer.bitCount(busyFeeds) < addresses.size() && (busyFeeds >> nextFeed() & 1) != 0) {
+        if (keepsCopy) {
+            return Address.port(addresses.get(dealCopy()));
+        }
+        while (Integer.bitCount(busyFeeds) < addresses.size() && isBusy(nextFeed())) {
             dealt += CROWD - dealt % CROWD;
         }
         int feed = nextFeed();
-        dealt += keepsCopy ? CROWD / COPIES_PER_FEED : 1;
+        dealt++;
         return Address.port(addresses.get(feed));
     }
 
@@ -86,6 +91,11 @@ public final class FeedGroup {
 
     boolean isFirst(long feedAddress) {
         return Address.port(feedAddress) == Address.port(addresses.getFirst());
+    }
+
+    /** That feed has counted the sessions that it has with relays and peers. */
+    synchronized void setCopies(long feedAddress, int sessions) {
+        copies[addresses.indexOf(feedAddress)] = sessions;
     }
 
     synchronized void setBusy(long feedAddress, boolean isBusy) {
@@ -133,6 +143,31 @@ public final class FeedGroup {
     /** The key that must give up a place, if more are taken than there are. */
     synchronized OptionalLong keyToDisplace() {
         return clients.total() > maxSessions ? OptionalLong.of(clients.greediestKey()) : OptionalLong.empty();
+    }
+
+    /**
+     * A relay or peer needs up to a whole thread, and its session never moves. So it goes to the feed with the fewest such sessions. The
+     * idle ones count too, as all of them begin to flow at once when another node fails. See journal/dealing-relays.md.
+     */
+    private int dealCopy() {
+        int first = nextCopyFeed;
+        int lightest = first;
+        for (int i = 1; i < copies.length; i++) {
+            int feed = (first + i) % copies.length;
+            lightest = weightOf(feed) < weightOf(lightest) ? feed : lightest;
+        }
+        copies[lightest]++;
+        nextCopyFeed = (lightest + 1) % copies.length;
+        return lightest;
+    }
+
+    /** A feed that subscribers keep busy counts as having a copy. Of two with as many, the busy one is the heavier. */
+    private int weightOf(int feed) {
+        return isBusy(feed) ? 2 * Math.max(1, copies[feed]) + 1 : 2 * copies[feed];
+    }
+
+    private boolean isBusy(int feed) {
+        return (busyFeeds >> feed & 1) != 0;
     }
 
     private int nextFeed() {

@@ -215,6 +215,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
         int behind = 0;
         int flowing = 0;
         int reporting = 0;
+        int copies = 0;
         Arrays.fill(isInUse, false);
         OptionalLong displaced = feed.feedGroup.keyToDisplace();
         for (int i = inTurn.size() - 1; i >= 0; i--) {
@@ -222,6 +223,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
             behind += subscriberSession.isBehind() ? 1 : 0;
             flowing += subscriberSession.isFlowing() ? 1 : 0;
             reporting += subscriberSession.onlyReports() ? 1 : 0;
+            copies += subscriberSession.session.grant().keepsCopy() ? 1 : 0;
             noteClassOf(subscriberSession);
             boolean isDisplaced = displaced.isPresent()
                     && displaced.getAsLong()
@@ -241,6 +243,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
             }
         }
         feed.socket.flush();
+        feed.feedGroup.setCopies(feed.socket.address(), copies);
         feed.counters.add(Counter.SUBSCRIBERS, flowing + reporting - readers - readersOfMemory);
         feed.counters.add(Counter.SUBSCRIBERS_BEHIND, behind - readersBehind);
         readers = flowing;

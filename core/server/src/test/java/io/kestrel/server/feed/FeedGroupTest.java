@@ -23,4 +23,22 @@ class FeedGroupTest {
         assertThat(IntStream.range(0, 128).map(_ -> ofTwo.assignPort(false)).filter(port -> port == 1))
                 .hasSize(64);
     }
+
+    @Test
+    void relaysThatComeTogetherDoNotAllTakeTheOneIdleFeed() {
+        FeedGroup ofTwo = new FeedGroup(HOST, SETTINGS, List.of(1L, 2L), null);
+        ofTwo.setCopies(1, 1);
+        ofTwo.setBusy(1, true);
+
+        assertThat(IntStream.range(0, 3).map(_ -> ofTwo.assignPort(true))).containsExactly(2, 2, 1);
+    }
+
+    @Test
+    void relayPassesOverAFeedThatSubscribersKeepBusy() {
+        FeedGroup ofTwo = new FeedGroup(HOST, SETTINGS, List.of(1L, 2L), null);
+        ofTwo.setBusy(1, true);
+        ofTwo.setCopies(2, 1);
+
+        assertThat(ofTwo.assignPort(true)).isEqualTo(2);
+    }
 }
