@@ -11,7 +11,6 @@ import io.kestrel.log.From;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
-import io.kestrel.sim.world.Task;
 import io.kestrel.transport.Grant;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Test;
  */
 class FrozenRelaysTest {
     private static final long STREAM_BYTES_PER_SECOND = 1_000_000;
-    private static final long NS_PER_BYTE_SENT = SECOND / (7 * STREAM_BYTES_PER_SECOND);
     private static final long FROZEN_NS = 8 * SECOND;
 
     private final List<Program> programs = new ArrayList<>();
@@ -68,7 +66,7 @@ class FrozenRelaysTest {
                 .build());
         follower = rig.follower();
         for (int node = 0; node < Rig.NODES; node++) {
-            chargeFeedsOf(node);
+            FeedCost.charge(rig, node, 7 * STREAM_BYTES_PER_SECOND);
         }
         new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1)).steady(1, 4000, 4 * MS);
         for (int i = 0; i < relayCount; i++) {
@@ -82,22 +80,6 @@ class FrozenRelaysTest {
             programs.add(program);
             relays.add(relay);
         }
-    }
-
-    private void chargeFeedsOf(int node) {
-        List<Long> addresses = rig.cluster.feedAddresses(node);
-        List<Task> feeds = rig.programs[node].tasks().stream()
-                .filter(task -> task.name().equals("feed"))
-                .toList();
-        long[] busyUntilNs = new long[feeds.size()];
-        rig.tap(datagram -> {
-            int feed = addresses.indexOf(datagram.from());
-            if (feed >= 0) {
-                long nowNs = rig.world.nowNs();
-                busyUntilNs[feed] = Math.max(busyUntilNs[feed], nowNs) + datagram.bytes().length * NS_PER_BYTE_SENT;
-                feeds.get(feed).hold(busyUntilNs[feed] - nowNs);
-            }
-        });
     }
 
     private void freezeRelays() {
