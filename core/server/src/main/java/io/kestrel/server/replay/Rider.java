@@ -9,6 +9,9 @@ public final class Rider {
     /** A sweeper that is held up gives no seats, so its readers go on without it. */
     private static final long SEAT_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Whether it is a relay, for which a whole host may be waiting. */
+    final boolean isRelay;
+
     final AtomicBoolean isListed = new AtomicBoolean();
     volatile long reportedPosition;
     volatile long history;
@@ -39,7 +42,8 @@ public final class Rider {
 
     private final Sweeper sweeper;
 
-    Rider(Sweeper sweeper) {
+    Rider(Sweeper sweeper, boolean isRelay) {
+        this.isRelay = isRelay;
         this.sweeper = sweeper;
     }
 

@@ -89,7 +89,7 @@ public final class StrideCache {
 
     /** One reader's place in the queue. */
     public final class Ticket {
-        public final Rider rider = archive.sweeper.newRider();
+        public final Rider rider;
 
         private final Partition home;
         private final boolean mayRide;
@@ -108,6 +108,7 @@ public final class StrideCache {
         private Partition lastPartition;
 
         private Ticket(Partition home, boolean mayRide) {
+            this.rider = archive.sweeper.newRider(home == ofRelays);
             this.home = home;
             this.mayRide = mayRide;
         }

@@ -48,6 +48,7 @@ public final class Sweep implements AutoCloseable {
     // Of the present round of the sweeper's plan.
     int riders;
     long foremost;
+    boolean carriesRelay;
 
     /** When the rider came that has been late for longest. */
     long seniorNs;

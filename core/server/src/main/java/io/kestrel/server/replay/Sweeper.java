@@ -98,8 +98,8 @@ public final class Sweeper implements Worker, AutoCloseable {
     }
 
     /** For any thread. */
-    public Rider newRider() {
-        return new Rider(this);
+    Rider newRider(boolean isRelay) {
+        return new Rider(this, isRelay);
     }
 
     @Override
@@ -150,11 +150,15 @@ public final class Sweeper implements Worker, AutoCloseable {
         }
     }
 
-    /** Sweeps that shared the disk or link evenly might all be too slow to gain on the stream. So one that is ahead, and has not given way, goes first. */
+    /**
+     * Sweeps that shared the disk or link evenly might all be too slow to gain on the stream. So one that is ahead, and has not given way, goes
+     * first. But a relay never waits for subscribers, who may be too many to gain until that relay takes them back.
+     */
     private long advance(Sweep sweep) {
         sweep.yields = false;
         for (Sweep other : sweeps) {
             sweep.yields |= other.end() > sweep.end()
+                    && (other.carriesRelay || !sweep.carriesRelay)
                     && other.isHungry(nowNs)
                     && !isAwaited(sweep, other.end(), other.seniorNs);
         }
@@ -206,6 +210,7 @@ public final class Sweeper implements Worker, AutoCloseable {
         stranded.clear();
         for (Sweep sweep : sweeps) {
             sweep.riders = 0;
+            sweep.carriesRelay = false;
         }
         for (int i = 0; i < riders.size(); i++) {
             Rider rider = riders.get(i);
@@ -222,6 +227,7 @@ public final class Sweeper implements Worker, AutoCloseable {
                 }
                 sweep.seniorNs = sweep.riders++ == 0 ? rider.sinceNs : Math.min(sweep.seniorNs, rider.sinceNs);
                 sweep.foremost = rider.position;
+                sweep.carriesRelay |= rider.isRelay;
                 rider.isSlow = !sweep.isHungry(nowNs);
                 rider.seat = sweep;
             } else {
