@@ -15,6 +15,7 @@ import io.kestrel.transport.Grant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -40,6 +41,18 @@ class FrozenRelaysTest {
         assertThat(rig.nodes[follower].counters().get(Counter.SUBSCRIBERS))
                 .as("none has left the follower")
                 .isEqualTo(relays.size());
+    }
+
+    @Test
+    void replaysStayWithANodeThatIsSlowToAnswerSoThatOnlyOneDiskIsRead() {
+        start(4, 4);
+
+        freezeRelays();
+
+        assertThat(timeUntilLevelNs()).isLessThan(FROZEN_NS);
+        assertThat(IntStream.range(0, Rig.NODES)
+                        .filter(node -> rig.nodes[node].counters().get(Counter.REPLAY_BYTES_SENT) > 0))
+                .containsExactly(follower);
     }
 
     @Test

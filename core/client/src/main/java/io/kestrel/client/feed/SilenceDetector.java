@@ -11,6 +11,9 @@ final class SilenceDetector {
     private final HedgeDelay delay = new HedgeDelay();
     private long received;
 
+    /** The reader has needed the archive, and has not been level since. */
+    private boolean isReplay;
+
     /** When bytes last came; {@link #NEVER} once the source has been asked why no more do. */
     private long movedNs = NEVER;
 
@@ -22,13 +25,16 @@ final class SilenceDetector {
      * @param spreadNs how long the source takes for a round of all its readers
      */
     boolean poll(FeedSource source, FlowReceiver flow, long spreadNs, long nowNs) {
-        // A relay's readers stay with it for longer, as the nodes could not carry them all.
-        if (!flow.isOn() || source.mayBeRelay() || source.isOverdue()) {
+        // A relay's readers stay with it for longer, as the nodes could not carry them all. So does a replay, which often waits for the
+        // disk, and would lose what has been read ahead for it.
+        long reached = flow.window.received();
+        isReplay = (isReplay || flow.cameFromArchive(reached - 1)) && reached < source.commit;
+        if (!flow.isOn() || isReplay || source.mayBeRelay() || source.isOverdue()) {
             dueNs = NEVER;
             return false;
         }
-        if (flow.window.received() != received) {
-            received = flow.window.received();
+        if (reached != received) {
+            received = reached;
             movedNs = nowNs;
         }
         long waitNs = delay.atNs(nowNs) + 2 * (spreadNs + source.roundTripNs);
