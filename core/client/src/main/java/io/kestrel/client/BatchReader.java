@@ -13,6 +13,7 @@ import io.kestrel.log.MessagePicker;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import java.util.concurrent.TimeUnit;
+import org.agrona.BitUtil;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -161,6 +162,7 @@ final class BatchReader {
                 break;
             }
             place.onBatchJoined();
+            joinRestOfRun(at, upstream.received());
             deliverFromRing(at, handler);
             work++;
         }
@@ -267,10 +269,27 @@ final class BatchReader {
         return true;
     }
 
-    /** Delivers what the chain has passed of the ring since that position. */
-    private void deliverFromRing(long start, Handler handler) {
+    /** Moves the chain past further sound batches, so that a run is as long as one from shared memory. It ends where the ring wraps. */
+    private void joinRestOfRun(long start, long received) {
         Ring ring = sources.ring;
-        cursor.beginBatches(ring.buffer(), ring.offset(start), (int) (chain.position() - start), handler);
+        long end = Math.min(received, start + Math.min(LocalStream.COPY_BYTES, ring.capacity() - ring.offset(start)));
+        for (long at = start; chain.position() > at; ) {
+            at = chain.position();
+            Chain.Link _ = chain.extend(ring.buffer(), ring.offset(at), end - at);
+        }
+    }
+
+    /**
+     * Delivers what the chain has passed of the ring since that position. It goes through the array that shared memory's bytes do, or a
+     * change of source would throw away the compiled code of all the handlers, just when the reader is late.
+     */
+    private void deliverFromRing(long start, Handler handler) {
+        int bytes = (int) (chain.position() - start);
+        if (bytes > local.copy.capacity()) {
+            local.copy.wrap(new byte[BitUtil.findNextPositivePowerOfTwo(bytes)]);
+        }
+        sources.ring.get(start, local.copy, 0, bytes);
+        cursor.beginBatches(local.copy, 0, bytes, handler);
     }
 
     private boolean isServedAnotherStream(Upstream upstream, long nowNs) {

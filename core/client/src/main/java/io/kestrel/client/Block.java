@@ -26,7 +26,6 @@ public final class Block {
     /** The batches. They are in an array, because the JDK checksums one in place. */
     private final UnsafeBuffer run = new UnsafeBuffer();
 
-    private byte[] copy = {};
     private ByteBuffer view;
     private History history;
     /** The log's offsets of the run's start and end, of the block's start, and of its first message. */
@@ -81,16 +80,10 @@ public final class Block {
         checksum.update(run.byteArray(), index(), Objects.checkIndex(bytes, length() + 1));
     }
 
-    /** Looks at verified batches, as far as their end. {@link #startAt} must follow. */
+    /** Looks at verified batches in an array, as far as their end. {@link #startAt} must follow. */
     void wrap(DirectBuffer buffer, int offset, int length, History ofStream) {
         byte[] before = run.byteArray();
-        if (buffer.byteArray() != null) {
-            run.wrap(buffer, offset, length);
-        } else {
-            copy = copy.length < length ? new byte[2 * length] : copy;
-            buffer.getBytes(offset, copy, 0, length);
-            run.wrap(copy, 0, length);
-        }
+        run.wrap(buffer, offset, length);
         view = run.byteArray() == before ? view : null;
         history = ofStream;
         frames.wrap(run, 0, length);

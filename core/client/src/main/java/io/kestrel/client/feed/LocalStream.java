@@ -28,9 +28,9 @@ public final class LocalStream implements AutoCloseable {
     private static final long LEASE_SLACK_NS = TimeUnit.SECONDS.toNanos(5);
 
     /** Small enough to stay in the nearest cache while it is verified and handled. */
-    private static final int COPY_BYTES = 16 << 10;
+    public static final int COPY_BYTES = 16 << 10;
 
-    /** What {@link #copyNext} last took. An array, because the JDK checksums one in place. */
+    /** The batches that the reader is handing over, wherever they came from. An array, because the JDK checksums one in place. */
     public final UnsafeBuffer copy = new UnsafeBuffer(new byte[COPY_BYTES]);
 
     private final Host host;
