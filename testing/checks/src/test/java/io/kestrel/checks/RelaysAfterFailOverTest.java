@@ -59,7 +59,8 @@ class RelaysAfterFailOverTest {
         Machine host = rig.fabric.addMachine();
         Program program = host.start("relay");
         List<Long> upstream = List.of(rig.cluster.feedAddress(node));
-        Relay relay = new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), host.address(8000), upstream);
+        Relay relay =
+                new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), host.address(8000), upstream);
         relay.workers().forEach(program::run);
         rig.await("the relay is current", relay::isCurrent);
         return relay;

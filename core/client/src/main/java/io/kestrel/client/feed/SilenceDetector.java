@@ -25,7 +25,8 @@ final class SilenceDetector {
      * @param spreadNs how long the source takes for a round of all its readers
      */
     boolean poll(FeedSource source, FlowReceiver flow, long spreadNs, long nowNs) {
-        // A relay's readers stay with it for longer, as the nodes could not carry them all. So does a replay, which often waits for the
+        // A relay's readers stay with it for longer, as the nodes could not carry them all. So does a replay, which
+        // often waits for the
         // disk, and would lose what has been read ahead for it.
         long reached = flow.window.received();
         isReplay = (isReplay || flow.cameFromArchive(reached - 1)) && reached < source.commit;
