@@ -179,6 +179,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Replaying 8M messages a second](lending-replays.md)
 - [One sweep for all who are late](one-sweep.md)
 - [Relays that trail must gain on the stream](relays-that-trail.md)
+- [Relays through a fail-over and a restart](dealing-relays.md)
 - [Subscribers with sockets of their own](sockets-of-their-own.md)
 - [One score for a reader's source](one-score-for-a-source.md)
 - [What one delivery from shared memory costs](cost-of-a-delivery.md)

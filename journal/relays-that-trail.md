@@ -56,7 +56,7 @@ A node with `lanes = 1` still has one sending thread, and in a full-size run fou
 
 ## After the leader's loss
 
-In four of five runs at full size, with one to three lanes, two or three of four relays got only 80 to 90% of the peak once the leader had been killed (slow-890). Cores were idle. **This is not traced.**
+In four of five runs at full size, with one to three lanes, two or three of four relays got only 80 to 90% of the peak once the leader had been killed (slow-890). Cores were idle. It [has since been traced and mended](dealing-relays.md), and the guess below was right.
 
 Only one follower is left then, and no relay moves to the new leader. Our guess is that three share one of its threads. A node deals a session when it challenges it, counts every other reader's challenges too, and never deals it again.
 The things to try are to deal by the relays that each thread is sending to, and to have a relay that does not gain shake hands again.
