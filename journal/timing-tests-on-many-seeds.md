@@ -30,7 +30,11 @@ Of 72 cases, 62 met every limit on every seed, and none broke a rule of safety.
 The three lowered shares are those that the measured rate of misses fails about once in a hundred changes of the timing. They guard only against a further decline, so each has a row in the known issues.
 
 **slow-5.** The first guess was noise: the test measures one second, and a write is 16 kB. But over six seconds on 14 seeds, the log got 88% to 94% of the disk, and one seed stayed at 86% to 90% throughout.
-In the first second of three replays it got 74% to 82%, and 85% to 93% afterwards. So the shortfall is real. Its cause was not traced.
+In the first second of three replays it got 74% to 82%, and 85% to 93% afterwards. So the shortfall is real. Its cause was not traced then.
+
+On e326baa1 we printed each node's reads and window on the 40 seeds. Without replays nothing is read at all, and the log gets 90.1% to 93.7% of the disk, in steps of one write; the rest is each write's own millisecond and the small files.
+With them the log keeps 89.7% to 95.9% of that, and one seed misses. Each node reads 180 to 430 kB in the 3 s, where the least window would allow about 100. The window starts at three reads, whether or not the disk is at its limit, and is cut only after writes have been slow.
+Starting an unused window at its least on such a disk should give two points. It was not tried: sealing and uploads share that window, and the first limit would still be met or missed by one write.
 
 **slow-6.** The limit allows for one large message and its padding, but not for the throttle's sag between two uploads as well. That is the likely cause, but it was not shown.
 The mean rate and the longest silence must hold on every seed, and do.

@@ -142,7 +142,7 @@ class BusyDiskScenarioTest {
         requireReplayToOutrunTheStream(0.1);
     }
 
-    /** The share is low because of the known issue slow-5, which shows on about six seeds of 40. */
+    /** The share is low because of the known issue slow-5, which shows on a few seeds of 40. */
     @Test
     @OnManySeeds(fastOn = 8, excusesDefaultSeed = true)
     void diskThatIsOfferedTwiceWhatItCanWriteSpendsNineTenthsOnTheLogDespiteReplays() {
