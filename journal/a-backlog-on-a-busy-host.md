@@ -124,4 +124,4 @@ Its wiping left a gap of 6 ms. Two pauses of the leader, of 300 ms, left gaps of
 ## Was the copy's run a regression?
 
 That run took only 1.9M a second from its start. So c2a8f16f and 3c0c0e3d6 took turns on a quiet host, with `--rate 2000000 --sockets 16 --set lanes=2 --warmup 8s --seconds 5` on tmpfs.
-Both held the rate three times. The p99 was 0.50 to 0.57 ms before, and 0.43 to 0.55 after, each with its own load generator. That shows no regression without a copy, and leaves the slow run unexplained.
+Both held the rate three times. The p99 was 0.50 to 0.57 ms before, and 0.43 to 0.55 after, each with its own load generator. That shows no regression without a copy, and leaves the slow run unexplained. [A later trace](slow-new-files.md#the-copy-that-waited-for-85-s) has the likely cause, and that of the audit's slow first seconds.

@@ -43,6 +43,13 @@ The load was `kestrel bench --rate 2000000 --sockets 8 --warmup 3s --seconds 12`
 **A wrong guess** was that the first change would do, since a writer that has run out makes its own file beside the spare. But nothing commits while it does, so the two took turns.
 With the second thread `write_wait` was 2 ms at the p99 in every run. Its bad run waited before the offer and on the way to the lanes, as on a host that is short of cores. So that part of slow-14 remains.
 
+Those runs were short of cores, so the second thread was timed again at half the rate, with reservations that slept for 537 ms. The builds took turns.
+
+| | sequenced, of 1M a second | p99, ms | longest gap, ms |
+|---|--:|--:|--:|
+| early and under no lock | 0.975, 0.979, 0.982 | 544, 536, 540 | 547, 542, 550 |
+| and the second thread | all, three times | 13, 14, 56 | 17, 16, 32 |
+
 | not built | why |
 |---|---|
 | More `spare_segments` | They last only until they are used up. |
@@ -52,3 +59,14 @@ With the second thread `write_wait` was 2 ms at the p99 in every run. Its bad ru
 ## The copy that waited for 85 s
 
 [That run](a-backlog-on-a-busy-host.md#a-copy-of-28-gb) kept two logs on tmpfs, with budgets so large that no file was ever recycled. It took 1.9M a second from its first seconds, before the copy began, which is the ceiling above.
+A shortfall of 5% for some minutes, left to the busiest sockets, comes to such a wait.
+
+It was repeated at half the rate for 27 s, with 16 sockets. A follower was wiped, and copied to the shared disk. Each row is one run, on a busy host.
+
+| reservations on tmpfs | build | copied | sequenced, of 1M a second | longest wait |
+|---|---|---|--:|--:|
+| as they came | before | 3.1 GB in 5.2 s | all | 51 ms |
+| slowed to 537 ms | before | 2.3 GB in 3.7 s | 0.78M | **9.2 s** |
+| slowed to 537 ms | after | 3.3 GB in 6.7 s | all | 75 ms |
+
+So neither the copy nor the disk made publishers wait at this size, and slow files did. That the run of 28 GB had slow files is an inference. It was not repeated.
