@@ -28,3 +28,14 @@ A message that is held back fails as never sent, which serves its caller better 
 | A hash of 64 bits, in a library's map | A collision would give a retry another message's position. |
 | Passing a retry over by its number alone | A retry with other bytes could then share the outcome of a kept first copy. |
 | Smaller grants for light gateways | A burst after silence would wait for its credit. |
+
+## Runs on a crowded host
+
+`peak-outages` then ran twice at a lower rate, on 12 cores that other work also used, at a load of 140 to 250. Both were already too slow before the first fault, so they say nothing about speed. A run at 2M was given up for the same reason.
+
+| rate | unknown outcomes | late outcomes, or live gateways called silent | all served after | rules that failed |
+|---|--:|---|--:|---|
+| 750,000 | 2.2M | none | 12.8 s | rate, waits, the return within 10 s; a service's copy that started in the outage gave up |
+| 600,000 | 1.3M | none | 11.3 s | rate, waits, the return within 10 s, the relay's use |
+
+The earlier build was not run at these rates, where its heap might have sufficed too.
