@@ -61,7 +61,8 @@ It needs one number: the highest generation that was ever freed. An ID that is n
 Three things came with it.
 
 - A fence of generation 1 no longer marks an ID's first, so its old holder does. An earlier release would undo such a fence into a line that no other node has, so generations are skipped only from version 9. What is freed before that keeps the old limit.
-- A resumption of an ID that nobody has still gets a ticket of generation 0. Clients of both releases tell "nobody has it" from "fenced" by that.
+- Clients tell by generation 0 that nobody has an ID. The first version gave them the highest freed one instead, so a `Holder` of an unknown ID no longer had 0, and a take-over of it ended as fenced if any other ID was freed meanwhile.
+  Now the leader names the generation to follow only in its answer to a good ticket. That costs a new ID one more round trip, once any has been freed.
 - A key that opens one ID 2³¹ times, and is then revoked, would leave no generation for any new ID. So at most 2³⁰ are skipped.
 
 **The C library had the same hole, and a wider one,** which the manual did not state. Its relay took any resumed gateway with the saved code for its own, as relays may have died without reporting their resumes. After twins, the code is drawn afresh, so a later holder that had resumed matched once in 524,288 times.

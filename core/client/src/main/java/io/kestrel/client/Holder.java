@@ -8,7 +8,7 @@ import io.kestrel.transport.HolderQuery;
  * in another process.
  *
  * @param history the ID of the cluster's history, which each accepted loss changes
- * @param generation rises with each opening of the ID, and is not used twice in a history
+ * @param generation rises with each opening of the ID, and is not used twice in a history; 0 if the cluster has no record of it
  * @param resumeCode what a gateway and its resumptions have in common; 0 for twins
  * @param lastSequenced the client's last number in the stream
  * @param askedNs when the question was asked, by this process's monotonic clock. Only a take-over uses it.

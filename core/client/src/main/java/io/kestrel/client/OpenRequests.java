@@ -63,8 +63,11 @@ final class OpenRequests {
             add(publisher, value);
             return;
         } else if (kind == Answer.HOLDER && publisher.wantsToOpen(clock.nanoTime())) {
-            publisher.token = Open.withResumeCode(publisher.token, Open.nextResumeCode(HolderQuery.resumeCode(value)));
-            add(publisher, ticket);
+            if (HolderQuery.kind(value) != HolderQuery.Kind.NOBODY) {
+                publisher.token =
+                        Open.withResumeCode(publisher.token, Open.nextResumeCode(HolderQuery.resumeCode(value)));
+            }
+            add(publisher, ticket - Open.generation(ticket) + HolderQuery.generation(value));
             return;
         }
         publisher.opening.isAsking = false;

@@ -531,7 +531,14 @@ class FencingTest {
         Caller other = second.awaitOpen(second.client.twin(3));
         assertThat(second.publish(twin, 1, "one")).isInstanceOf(Outcome.Sequenced.class);
         assertThat(second.publish(other, 2, "two")).isInstanceOf(Outcome.Sequenced.class);
+    }
 
+    @Test
+    void idThatWasNeverOpenedHasNoGenerationAndIsTakenOverThoughOthersAreFreedMeanwhile() {
+        first.awaitOpen(first.client.gateway(1));
+        freeIdsOf(first);
+        Desk third = new Desk(rig, SECOND);
+        third.awaitOpen(third.client.gateway(5));
         Program standby = rig.outside.start("standby");
         Network network = standby.host().networks().get();
         Connection connection =
@@ -539,6 +546,10 @@ class FencingTest {
         CompletableFuture<Holder> nobody = connection.askHolder(4);
         rig.await("the holder is told", () -> connection.poll() >= 0 && nobody.isDone());
         assertThat(nobody.join().kind()).isEqualTo(HolderQuery.Kind.NOBODY);
+        assertThat(nobody.join().generation()).isZero();
+
+        rig.revoke(third.key);
+
         assertThat(second.publish(second.client.takeOver(nobody.join()), "one")).isInstanceOf(Outcome.Sequenced.class);
     }
 

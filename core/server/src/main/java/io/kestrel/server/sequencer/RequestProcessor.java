@@ -179,7 +179,7 @@ public final class RequestProcessor {
                     counters.increment(Counter.ROLLBACKS_REPORTED);
                     accessLog.onRollbackReport(id, HolderQuery.lostSeq(seq), keyId, nowNs);
                 }
-                value = describeHolder(id, seq);
+                value = describeHolder(clients.get(id), seq);
                 return Answer.HOLDER;
             }
             return type == Request.OPEN ? open(id, seq, keyId, in, at) : command(type, id, seq, keyId);
@@ -318,8 +318,10 @@ public final class RequestProcessor {
     private Answer open(int id, long ticket, long keyId, Ring in, long at) {
         ClientRecord client = clients.get(id);
         boolean resumes = Open.has(in, at, Open.RESUMES);
-        // A ticket of generation 0 tells a resumption that nobody has the ID.
-        int generation = client == null && resumes ? 0 : clients.generationOf(id);
+        int generation = clients.generationOf(id);
+        // Generation 0 tells a client that nobody has the ID, so the one to follow is told only just before the fence.
+        int toldGeneration = client == null ? 0 : generation;
+        boolean hasGeneration = Open.generation(ticket) == generation;
         long token = Request.token(in, at) > 0 ? Open.twinToken(generation + 1, history) : Request.token(in, at);
         if (Open.has(in, at, Open.ONE_GENERATION)
                 && generation == Open.generation(ticket) + 1
@@ -337,8 +339,8 @@ public final class RequestProcessor {
         boolean isTimely = issuedNs >= replicatedState.time().gapNs()
                 && issuedNs <= timeNs
                 && timeNs - issuedNs <= Open.validNs(in, at);
-        if (Open.generation(ticket) != generation || !isTimely) {
-            value = Open.ticket(generation, timeNs);
+        if (!(hasGeneration || Open.generation(ticket) == toldGeneration) || !isTimely) {
+            value = Open.ticket(toldGeneration, timeNs);
             return Answer.RACED;
         }
         value = client == null ? 0 : client.lastSeq();
@@ -375,8 +377,11 @@ public final class RequestProcessor {
         if (!hasRoomForRecord()) {
             return roomWasMeasuredFor(token) ? Answer.FULL : Answer.AGAIN;
         }
-        if (!isAkin && !isEnded && Open.has(in, at, Open.NEXT_CODE) && lacksNextCode(client, token)) {
-            value = describeHolder(id, HolderQuery.FENCE);
+        if (!hasGeneration
+                || (!isAkin && !isEnded && Open.has(in, at, Open.NEXT_CODE) && lacksNextCode(client, token))) {
+            value = client == null
+                    ? HolderQuery.encode(HolderQuery.Kind.NOBODY, generation, 0)
+                    : describeHolder(client, HolderQuery.FENCE);
             return Answer.HOLDER;
         }
         replicatedState.time().onReading(timeNs);
@@ -399,21 +404,23 @@ public final class RequestProcessor {
         return client != null && token < 0 && !Open.isResumption(token) && client.isHeldBy(token, history);
     }
 
-    private long describeHolder(int id, long query) {
-        ClientRecord client = clients.get(id);
-        if (query == HolderQuery.LAST_SEQ) {
-            return client == null ? 0 : client.lastSeq();
+    private long describeHolder(ClientRecord client, long query) {
+        if (client == null) {
+            return 0;
         }
-        long token = client == null ? 0 : client.token();
+        if (query == HolderQuery.LAST_SEQ) {
+            return client.lastSeq();
+        }
+        long token = client.token();
         HolderQuery.Kind kind;
-        if (client == null || client.isEndedByLoss(history)) {
+        if (client.isEndedByLoss(history)) {
             kind = HolderQuery.Kind.NOBODY;
         } else if (token > 0) {
             kind = HolderQuery.Kind.TWINS;
         } else {
             kind = Open.isResumption(token) ? HolderQuery.Kind.RESUMED_GATEWAY : HolderQuery.Kind.GATEWAY;
         }
-        return HolderQuery.encode(kind, clients.generationOf(id), token < 0 ? Open.resumeCode(token) : 0);
+        return HolderQuery.encode(kind, client.generation(), token < 0 ? Open.resumeCode(token) : 0);
     }
 
     private static boolean lacksNextCode(ClientRecord client, long token) {
