@@ -90,16 +90,16 @@ public final class FeedGroup {
     }
 
     boolean isFirst(long feedAddress) {
-        return Address.port(feedAddress) == Address.port(addresses.getFirst());
+        return numberOf(feedAddress) == 0;
     }
 
     /** That feed has counted the sessions that it has with relays and peers. */
     synchronized void setCopies(long feedAddress, int sessions) {
-        copies[addresses.indexOf(feedAddress)] = sessions;
+        copies[numberOf(feedAddress)] = sessions;
     }
 
     synchronized void setBusy(long feedAddress, boolean isBusy) {
-        int bit = 1 << addresses.indexOf(feedAddress);
+        int bit = 1 << numberOf(feedAddress);
         busyFeeds = isBusy ? busyFeeds | bit : busyFeeds & ~bit;
     }
 
@@ -168,6 +168,15 @@ public final class FeedGroup {
 
     private boolean isBusy(int feed) {
         return (busyFeeds >> feed & 1) != 0;
+    }
+
+    /** By its port, as a socket has the address that a host's name resolves to. A relay's one address stands for all its feeds. */
+    private int numberOf(long feedAddress) {
+        int feed = addresses.size() - 1;
+        while (feed > 0 && Address.port(addresses.get(feed)) != Address.port(feedAddress)) {
+            feed--;
+        }
+        return feed;
     }
 
     private int nextFeed() {
