@@ -549,3 +549,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-932: a mount went while a store was given its identity](hang-932-a-mount-went-while-a-store-was-adopted.md)
 - [hang-933: a node's grace hid the stream's start](hang-933-a-grace-hid-the-start.md)
 - [wrong-934: three notices of falling behind that no question's delay explained](wrong-934-early-notices.md)
+- [wrong-960: a copy published the output of a lost input](wrong-960-an-output-of-a-lost-input.md)

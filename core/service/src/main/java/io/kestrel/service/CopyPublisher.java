@@ -40,9 +40,12 @@ final class CopyPublisher implements AutoCloseable {
         long aheadBytes = isOneStream && inputs.isLocated() ? inputs.position() - outputs.position() : 0;
         long lagBytes = Math.max(outputs.lagBytes(), aheadBytes);
         long end = outputGate.admit(matcher.computed.tail(), outputs.position(), lagBytes);
-        // A twin that opens after a loss is never told of it. So it gets nothing before it is open, when the copy's
-        // readers can tell.
-        return hasCaughtUp() && worker.offer(matcher, end) ? 1 : 0;
+        // A twin that opens after a loss is never told of it. It gets nothing until the readers have heard of that
+        // loss, which stops the copy.
+        boolean maySend = hasCaughtUp()
+                && !worker.twin.hasOpenedAfterLossUnknownTo(outputs)
+                && !(isOneStream && worker.twin.hasOpenedAfterLossUnknownTo(inputs));
+        return maySend && worker.offer(matcher, end) ? 1 : 0;
     }
 
     /** Whether the copy has agreed with every output that the stream had when its twin opened. Only then are its outputs' numbers certain. */

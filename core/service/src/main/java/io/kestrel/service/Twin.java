@@ -4,6 +4,7 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Publisher;
+import io.kestrel.client.Subscriber;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,7 @@ final class Twin implements Publisher.Listener, AutoCloseable {
     private long retryNs;
     private long diagnosisDueNs = Long.MIN_VALUE;
     private volatile long outputsAtOpening = Long.MAX_VALUE;
+    private volatile long historyAtOpening;
     private volatile boolean isReady;
     private volatile String whyUnanswered = OUT_OF_REACH;
 
@@ -65,6 +67,7 @@ final class Twin implements Publisher.Listener, AutoCloseable {
             throw cannotPublish(publisher.client(), Failure.LOST);
         }
         if (outputsAtOpening == Long.MAX_VALUE && publisher.state() == Publisher.State.OPEN) {
+            historyAtOpening = publisher.holder(nowNs).history();
             outputsAtOpening = publisher.lastSequenced();
             onOpened.run();
         }
@@ -74,6 +77,11 @@ final class Twin implements Publisher.Listener, AutoCloseable {
     /** Any thread: {@link Long#MAX_VALUE} until it has opened. */
     long outputsAtOpening() {
         return outputsAtOpening;
+    }
+
+    /** Any thread: whether it has opened after a loss of which that reader of its cluster has yet to hear. */
+    boolean hasOpenedAfterLossUnknownTo(Subscriber reader) {
+        return reader.historyStart() < historyAtOpening;
     }
 
     /** Any thread: whether it has the client ID, and a session with some node. */
