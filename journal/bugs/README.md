@@ -483,6 +483,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-843: about one simulated run in 7,000 failed](other-843-the-simulators-failing-seeds.md)
 - [wrong-870: after clocks had drifted, distant subscribers are told early that they are behind](wrong-870-drift-made-distant-readers-early.md)
 - [wrong-871: a clock that loses time can still make a notice early](wrong-871-a-clock-that-lost-time-between-answers.md)
+- [wrong-975: a live gateway was called silent behind a full socket](wrong-975-silent-behind-a-full-socket.md)
 - [slow-790: expiry waits for a copy that cannot be made](slow-790-expiry-waited-for-a-hopeless-copy.md)
 - [other-653: gateways that had ended kept their share of a connection's room](other-653-ended-gateways-kept-their-room.md)
 - [other-722: a file in another encoding was refused without the reason](other-722-an-encoding-was-not-named.md)

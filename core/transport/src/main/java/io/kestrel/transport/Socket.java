@@ -12,6 +12,11 @@ public interface Socket extends AutoCloseable {
 
     void flush();
 
+    /** How many packets the host has dropped for want of room in this socket, or 0 if that is unknown. The count may wrap. */
+    default int drops() {
+        return 0;
+    }
+
     /** The address that this socket is bound to. */
     long address();
 

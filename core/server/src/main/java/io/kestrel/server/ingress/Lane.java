@@ -64,6 +64,8 @@ public final class Lane implements Worker, AutoCloseable {
     private long nowNs;
     private long busyNs;
     private long sweepDueNs;
+    private long datagramsSinceSweep;
+    private int dropsAtSweep;
     private long handOffDueNs = Long.MIN_VALUE;
     /** Whether the sequencer has yet to be shown new requests, or room for its replies. */
     private boolean owesHandOff;
@@ -149,9 +151,11 @@ public final class Lane implements Worker, AutoCloseable {
         socket.flush();
         answerStage.reach(commit);
         coalescingDelay.onCycle(datagrams, more < DEEP_QUEUE_DATAGRAMS, work > 0, nowNs);
+        datagramsSinceSweep += datagrams;
         if (nowNs >= sweepDueNs) {
             sweepDueNs = nowNs + SWEEP_NS;
             sequencerPipe.isLaneSaturated = coalescingDelay.isSaturated();
+            noteOverflow();
             publisherSessions.sweep(terms.isCurrent(nowNs), nowNs);
             publisherSessions.noteKeysInTouch(sequencerPipe.keys, nowNs);
             callEveryone();
@@ -202,6 +206,13 @@ public final class Lane implements Worker, AutoCloseable {
     void probe(PublisherSession publisherSession) {
         publisherSession.probe();
         dirty.add(publisherSession);
+    }
+
+    private void noteOverflow() {
+        int drops = socket.drops();
+        sequencerPipe.dropsPerDatagram = (double) (drops - dropsAtSweep) / Math.max(1, datagramsSinceSweep);
+        dropsAtSweep = drops;
+        datagramsSinceSweep = 0;
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {

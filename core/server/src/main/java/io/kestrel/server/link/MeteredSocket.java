@@ -46,6 +46,11 @@ public final class MeteredSocket implements Socket {
     }
 
     @Override
+    public int drops() {
+        return socket.drops();
+    }
+
+    @Override
     public long address() {
         return socket.address();
     }

@@ -22,10 +22,16 @@ import org.agrona.concurrent.EpochNanoClock;
  *
  * <p>Silence is measured in <i>observed time</i>, which starts with this leader's epoch and runs only while every lane is reading its
  * socket and a majority is answering. So neither an election nor a pause of this node is blamed on a gateway.
+ * While a lane's socket overflows, that time runs slowly. It does not stop, or an overload would hide a dead gateway for good.
  */
 public final class EventWriter {
     /** Twice the time between a lane's reports. A longer step was a stall, which is not observed time. */
     private static final long MAX_STEP_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** With 1, as many of a live gateway's reports would get through as usual. But a dropped packet may hold many datagrams. */
+    private static final int SLOWDOWN_PER_DROP = 16;
+
+    private static final int MAX_SLOWDOWN = 32;
 
     /** Any publisher can ask for time events, so their rate is bounded. */
     private static final long MIN_TIME_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -112,7 +118,12 @@ public final class EventWriter {
     private void advanceObservedTime(long nowNs) {
         long untilNs = Math.min(ConnectedKeys.listenedUntilNs(lanes), quorum.heardNs(nowNs));
         if (untilNs > listenedUntilNs) {
-            observedNs += Math.min(untilNs - listenedUntilNs, MAX_STEP_NS);
+            double drops = 0;
+            for (SequencerPipe lane : lanes) {
+                drops = Math.max(drops, lane.dropsPerDatagram);
+            }
+            int slowdown = 1 + (int) Math.min(MAX_SLOWDOWN - 1, SLOWDOWN_PER_DROP * drops);
+            observedNs += Math.min(untilNs - listenedUntilNs, MAX_STEP_NS) / slowdown;
             listenedUntilNs = untilNs;
             nextClient = nextClient == Integer.MAX_VALUE ? 0 : nextClient;
         }

@@ -27,6 +27,11 @@ public abstract class ForwardingSocket implements Socket {
     }
 
     @Override
+    public int drops() {
+        return socket.drops();
+    }
+
+    @Override
     public final long address() {
         return socket.address();
     }

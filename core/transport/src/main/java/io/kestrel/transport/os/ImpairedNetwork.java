@@ -134,6 +134,11 @@ public final class ImpairedNetwork extends ForwardingNetwork {
         }
 
         @Override
+        public int drops() {
+            return socket.drops();
+        }
+
+        @Override
         public long address() {
             return socket.address();
         }

@@ -18,10 +18,11 @@ final class SendBatch {
     private static final int CMSG_HEADER_BYTES = 16;
     private static final int SO_MEMINFO = 55;
 
-    // After the data come the first four words that SO_MEMINFO gives, and then their length.
-    private static final int MEMINFO_BYTES = 4 * Integer.BYTES;
+    // After the data come the first nine words that SO_MEMINFO gives, and then their length.
+    private static final int MEMINFO_BYTES = 9 * Integer.BYTES;
     private static final int WMEM_ALLOC = END + 2 * Integer.BYTES;
     private static final int SNDBUF = END + 3 * Integer.BYTES;
+    private static final int DROPS = END + 8 * Integer.BYTES;
     private static final int MEMINFO_LENGTH = END + MEMINFO_BYTES;
 
     static final LibcFunction GETSOCKOPT = LibcFunction.named("getsockopt");
@@ -94,11 +95,20 @@ final class SendBatch {
     /** How full that socket's send buffer is once this batch has been flushed; 0 if the kernel does not say. */
     int usedPercent(int socket) {
         flush();
-        long base = memory.addressOffset();
-        memory.putInt(MEMINFO_LENGTH, MEMINFO_BYTES);
-        return GETSOCKOPT.call(socket, UdpSocket.SOL_SOCKET, SO_MEMINFO, base + END, base + MEMINFO_LENGTH, 0) == 0
+        return readMemoryInfo(socket)
                 ? (int) (100L * memory.getInt(WMEM_ALLOC) / Math.max(1, memory.getInt(SNDBUF)))
                 : 0;
+    }
+
+    /** As {@link io.kestrel.transport.Socket#drops}. */
+    int drops(int socket) {
+        return readMemoryInfo(socket) ? memory.getInt(DROPS) : 0;
+    }
+
+    private boolean readMemoryInfo(int socket) {
+        long base = memory.addressOffset();
+        memory.putInt(MEMINFO_LENGTH, MEMINFO_BYTES);
+        return GETSOCKOPT.call(socket, UdpSocket.SOL_SOCKET, SO_MEMINFO, base + END, base + MEMINFO_LENGTH, 0) == 0;
     }
 
     /** Nothing may be added afterwards. */

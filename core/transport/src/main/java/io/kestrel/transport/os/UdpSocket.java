@@ -85,6 +85,11 @@ final class UdpSocket implements Socket {
     }
 
     @Override
+    public int drops() {
+        return closed ? 0 : network.sendBatch().drops(descriptor);
+    }
+
+    @Override
     public long address() {
         return address;
     }

@@ -49,6 +49,20 @@ class UdpNetworkTest {
     }
 
     @Test
+    void socketThatNobodyReadsCountsWhatItDrops() {
+        assertThat(receiver.drops()).isZero();
+        int packets = 1000;
+
+        for (int i = 0; i < packets; i++) {
+            sender.send(receiver.address(), bytes, 0, 60_000);
+            sender.flush();
+        }
+
+        assertThat(receiver.drops()).isBetween(packets / 2, packets - 1);
+        assertThat(sender.drops()).isZero();
+    }
+
+    @Test
     void virtualThreadsThatWaitLeaveTheirCarriersToOthers() throws InterruptedException {
         int waiters = Runtime.getRuntime().availableProcessors() + 1;
         CountDownLatch started = new CountDownLatch(waiters);

@@ -21,6 +21,7 @@ final class SimSocket implements Socket {
     private final Queue<Datagram> outbox = new ArrayDeque<>();
     private final UnsafeBuffer view = new UnsafeBuffer(new byte[0]);
     private boolean closed;
+    private int drops;
 
     SimSocket(SimNetwork network, long address, boolean sharesPort) {
         this.sharesPort = sharesPort;
@@ -56,6 +57,11 @@ final class SimSocket implements Socket {
     }
 
     @Override
+    public int drops() {
+        return drops;
+    }
+
+    @Override
     public long address() {
         return address;
     }
@@ -78,6 +84,8 @@ final class SimSocket implements Socket {
         if (inbox.size() < BUFFER_DATAGRAMS) {
             inbox.add(datagram);
             network.onArrival(this);
+        } else {
+            drops++;
         }
     }
 }
