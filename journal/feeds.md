@@ -9,6 +9,7 @@ were empty, and a service's outputs had 8 bytes too many. A topic has no numbers
 
 - **Any new history ends the session,** even if the feed lost nothing. A subscriber that held nothing of the lost part carries on by itself, but another receiver of the same session may hold a lost number.
 - **The name** needs 31 bits for the client ID, so that a login with the name alone finds its feed. Nine letters and digits leave 22.6 bits for a hash of the stream and the history. The first letter is one with which no publisher's or reader's name starts.
+- **The trailer** is stripped only on request, by `--strip-trailer` or a session `R12`. Nothing in a message says that a service wrote it, so a default would cut 8 bytes from other clients' messages.
 - **A blank session** already means the whole stream, and saved numbers depend on that. So a key for one client does not turn it into a feed; `--soup-client` does.
 
 ## Finding the last number

@@ -67,6 +67,24 @@ class MoldIT {
     }
 
     @Test
+    void linesStopWhenTheirRelaysKeyIsRevokedThoughTheyCouldReadANodesMemory() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Lines lines = new Lines(cluster, "127.0.0.1")) {
+            Path defaultKey = cluster.addKey("relay", "--role=relay");
+            lines.startRelay(0);
+            lines.startRelay(1);
+            lines.publishBursts(1);
+            lines.awaitAll();
+
+            cluster.run("key", "revoke", defaultKey).succeeds();
+            assertThat(lines.gateway.publish(new byte[100])).isInstanceOf(Outcome.Sequenced.class);
+
+            Run.until("both lines stop", () -> lines.metric(0, "sending") + lines.metric(1, "sending") == 0);
+            assertThat(lines.clients).allSatisfy(client -> assertThat(client.read().texts).isEqualTo(lines.published));
+        }
+    }
+
+    @Test
     void lineNeedsAListOfAddressesToAnswer() {
         try (ProcessCluster cluster = ProcessCluster.planned(3)) {
             String own = "127.0.0.1:" + ProcessCluster.freePorts(1);

@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -44,6 +45,9 @@ public final class MoldServer implements AutoCloseable {
 
     private static final long OVER_BUDGET_NAP_NS = TimeUnit.MICROSECONDS.toNanos(50);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** Well within the time for which {@code kestrel key revoke} waits after it has revoked a relay's key. */
+    private static final long UNVOUCHED_NS = TimeUnit.SECONDS.toNanos(5);
+
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(2);
     private static final Logger LOG = LoggerFactory.getLogger(MoldServer.class);
 
@@ -54,6 +58,7 @@ public final class MoldServer implements AutoCloseable {
     public record Options(Feed feed, long destination, long requests, List<Subnet> allowed, int mtu) {}
 
     private final Supplier<Cluster> latestCluster;
+    private final BooleanSupplier isRelayCurrent;
     private final Key key;
     private final Options options;
     private final int packetBytes;
@@ -72,12 +77,14 @@ public final class MoldServer implements AutoCloseable {
     private Line line;
     private RequestServer requests;
     private String lastTrouble;
+    private long vouchedNs;
     private volatile boolean isSending;
     private volatile boolean isClosed;
 
     /** Returns at once: the cluster need not be up yet. The line starts at the feed's next message. */
-    public MoldServer(Supplier<Cluster> latestCluster, Key key, Options options) {
+    public MoldServer(Supplier<Cluster> latestCluster, BooleanSupplier isRelayCurrent, Key key, Options options) {
         this.latestCluster = latestCluster;
+        this.isRelayCurrent = isRelayCurrent;
         this.key = key;
         this.options = options;
         this.packetBytes = options.mtu - IP_AND_UDP_BYTES;
@@ -151,6 +158,7 @@ public final class MoldServer implements AutoCloseable {
             }
             begin(reader);
             while (!isClosed) {
+                requireRelayInTouch(reader);
                 int work = reader.poll(line);
                 if (isSending == reader.lacksSource()) {
                     isSending = !reader.lacksSource();
@@ -169,11 +177,25 @@ public final class MoldServer implements AutoCloseable {
         }
     }
 
+    /**
+     * A reader that its relay no longer serves turns to a node's shared memory, where nothing checks the key. The relay's key may have been
+     * revoked or retired, so the line then starts again, which needs a node that accepts that key.
+     */
+    private void requireRelayInTouch(FeedReader reader) {
+        long nowNs = System.nanoTime();
+        if (isRelayCurrent.getAsBoolean() || reader.lacksSource()) {
+            vouchedNs = nowNs;
+        } else if (nowNs - vouchedNs > UNVOUCHED_NS) {
+            throw new KestrelException("its relay is out of touch with a leader; read the relay's own warnings.");
+        }
+    }
+
     private void begin(FeedReader reader) {
         String name = reader.session();
         long nowNs = System.nanoTime();
         session = name;
         lastTrouble = null;
+        vouchedNs = nowNs;
         line = new Line(
                 new PacketRing(ringMemory, packetBytes, name.getBytes(StandardCharsets.US_ASCII), reader.nextNumber()),
                 lineSocket,

@@ -101,7 +101,10 @@ public final class RelayCommand implements Runnable {
                     + ", beside the cluster file.")
     Path usersFolder;
 
-    /** Suits a stock handler, which leaves the session blank. Off, because a blank session otherwise means the whole stream. See journal/feeds.md. */
+    /**
+     * Gives a stock handler one client's feed with no change to its login. Off, because a blank session otherwise means the whole stream, and
+     * readers' saved numbers depend on that. Turn it on at a relay of their own, for handlers that cannot name a session. See journal/feeds.md.
+     */
     @Option(
             names = "--soup-client",
             paramLabel = "ID",
@@ -111,7 +114,10 @@ public final class RelayCommand implements Runnable {
     @Mixin
     MoldOptions moldOptions;
 
-    /** Off, because only a service's messages end in a trailer, and the relay cannot tell which clients are services. See journal/feeds.md. */
+    /**
+     * Gives a stock handler a service's outputs as the service wrote them. Off, because the relay cannot tell which clients are services, and would
+     * cut 8 bytes from any other's messages. Turn it on if the feed's client is a service and its readers expect no trailer. See journal/feeds.md.
+     */
     @Option(
             names = "--strip-trailer",
             description =
@@ -154,7 +160,7 @@ public final class RelayCommand implements Runnable {
                         Hosts.of(cluster, feeds), cluster, key(), address, feeds, new Relay.Options(threads));
                 SoupServer soup = soupAddress == null ? null : serveSoup(relay, address);
                 MoldServer mold = line.map(
-                                it -> new MoldServer(() -> relay.cluster().withRelays(List.of(address)), key(), it))
+                                it -> new MoldServer(() -> relay.cluster().withRelays(List.of(address)), relay::isCurrent, key(), it))
                         .orElse(null);
                 Watchdog watchdog = new Watchdog();
                 MetricsServer metrics = new MetricsServer(
