@@ -7,6 +7,8 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,6 +107,27 @@ class SoupFeedIT {
                 assertThat(anew.session).isNotEqualTo(session);
                 assertThat(anew.await(5).texts()).containsExactly("1", "2", "new 3", "new 4", "new 5");
             }
+        }
+    }
+
+    @Test
+    void endedSessionIsSaidToHaveEndedThoughItsNumberIsBeyondTheNewOnes() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            addUser(cluster, "own", "--client=" + CLIENT);
+            startRelay(cluster, 0);
+            String ofAnotherHistory = "N00000000C";
+
+            assertThat(answerTo("own", ofAnotherHistory, 50)).contains("That session has ended");
+            assertThat(answerTo("own", "M12", 50)).contains("past the end");
+        }
+    }
+
+    /** Nassau's client drops Debug packets. */
+    private String answerTo(String user, String session, long number) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
+            String login = "\0/L%-6s%-10s%10s%20d".formatted(user, passwords.get(user), session, number);
+            socket.getOutputStream().write(login.getBytes(StandardCharsets.US_ASCII));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
         }
     }
 

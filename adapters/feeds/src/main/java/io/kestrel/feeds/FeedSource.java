@@ -30,6 +30,8 @@ public final class FeedSource {
     private final Feed feed;
     private final int maxMessageBytes;
 
+    private Optional<String> session = Optional.empty();
+
     /** @param maxMessageBytes a longer message, without its trailer if that is stripped, ends the session */
     public FeedSource(Cluster cluster, Key key, Via via, Feed feed, int maxMessageBytes) {
         this.host = Hosts.of(cluster);
@@ -38,6 +40,14 @@ public final class FeedSource {
         this.options = new Subscriber.Options(via, List.of()).with(Filter.client(feed.client()));
         this.feed = feed;
         this.maxMessageBytes = maxMessageBytes;
+    }
+
+    /**
+     * From now on, an opening throws a {@link SessionEndedException} unless that is the present session. This comes before any complaint
+     * that a number is past the end, as the numbers of another session say nothing of this one.
+     */
+    public void requireSession(String name) {
+        session = Optional.of(name);
     }
 
     /** Starts at a message that is kept, or at the next to come. */
@@ -139,8 +149,15 @@ public final class FeedSource {
     }
 
     private LocatedSubscriber locate(From from) {
-        return new LocatedSubscriber(
+        LocatedSubscriber located = new LocatedSubscriber(
                 host, (lender, network) -> new Subscriber(lender, network, cluster, key, from, options));
+        String present = feed.sessionIn(located.subscriber.streamId(), located.subscriber.historyStart());
+        if (!session.orElse(present).equals(present)) {
+            located.close();
+            throw new SessionEndedException("That session has ended, as the cluster has accepted a loss or been formatted"
+                    + " again; reconcile what you have read, then log in to the feed anew.");
+        }
+        return located;
     }
 
     private FeedReader reader(LocatedSubscriber located, long first) {

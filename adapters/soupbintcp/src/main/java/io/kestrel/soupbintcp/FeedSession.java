@@ -20,14 +20,12 @@ final class FeedSession implements Service, FeedReader.Handler, AutoCloseable {
 
     FeedSession(Link link, FeedSource source, Login login) {
         this.link = link;
+        if (Feed.isSession(login.session())) {
+            source.requireSession(login.session());
+        }
         long number = login.number().orElse(-1);
         this.reader = number > 0 ? source.openAt(number) : number == 0 ? source.openAtNewest() : source.openAtNext();
         this.first = reader.nextNumber();
-        if (Feed.isSession(login.session()) && !login.session().equals(reader.session())) {
-            reader.close();
-            throw new KestrelException("That session has ended, as the cluster has accepted a loss or been formatted"
-                    + " again; reconcile what you have read, then log in to the feed anew.");
-        }
     }
 
     @Override
