@@ -2,18 +2,21 @@
 //   publish SOCKET KEY_FILE CLIENT
 #include <kestrel.h>
 
-#include <cstdlib>
+#include <charconv>
+#include <cstring>
 #include <iostream>
 #include <memory>
 #include <string>
 
 int main(int argc, char **argv) {
-    if (argc != 4) {
+    // Opening a client ID fences its gateway, so a slip must not be read as some number.
+    int32_t client = -1;
+    const char *const end = argc == 4 ? argv[3] + std::strlen(argv[3]) : nullptr;
+    if (argc != 4 || std::from_chars(argv[3], end, client).ptr != end || client < 0) {
         std::cerr << "usage: publish SOCKET KEY_FILE CLIENT\n";
         return 2;
     }
     const kestrel_options options{argv[1], argv[2], 0};
-    const int client = std::atoi(argv[3]);
     const std::unique_ptr<kestrel_gateway, decltype(&kestrel_gateway_close)> gateway(
         kestrel_gateway_open(&options, client), kestrel_gateway_close);
     if (!gateway) {

@@ -28,6 +28,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.StreamEntry;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.Via;
+import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.transport.HolderQuery;
@@ -36,6 +37,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -429,6 +431,32 @@ class CClientIT {
 
         assertThat(example("subscribe", socket, own, line.split(" ")[0]).awaitLine(""))
                 .endsWith("client 7 #6: order 6");
+    }
+
+    @Test
+    void examplePublishesAsNobodyIfItsClientIdIsNoNumber() {
+        for (String slip : List.of("abc", "91x", "4294967387", "")) {
+            assertThat(library.run("examples/publish", socket, key, slip).exitCode()).as(slip).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void relayLogsWhoseOpeningItRefusedAndWhy() {
+        Path limited = cluster.addKey("ninety", "--role=publish", "--client=90");
+        String id = HexFormat.of().toHexDigits(KeyFile.read(limited).grant().keyId());
+
+        driver("gateway", socket, limited, PATIENT_MS, 91).awaitLine("failed");
+
+        Run.until("the relay's line", () -> relay.stderr().contains(id));
+        assertThat(relay.stderr()).contains("with the key " + id + ": This key may not publish as client 91");
+    }
+
+    @Test
+    void relayAsksForAShorterNameThanASocketCanHave() {
+        String listen = "--listen=127.0.0.1:" + ProcessCluster.freePorts(2);
+
+        cluster.run("relay", "--threads=1", listen, "--c-socket", socket.resolveSibling("x".repeat(120)))
+                .failsWith(1, "at most 64 bytes");
     }
 
     private CDriver example(String name, Object... arguments) {

@@ -7,6 +7,7 @@ import io.kestrel.log.os.HostMemory;
 import io.kestrel.transport.Host;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -28,6 +29,9 @@ public final class CHost implements AutoCloseable {
 
     private static final long RELAY_HEAP_BYTES = 128 << 20;
 
+    /** A socket's address has 107 bytes, which must also hold the folder's descriptor and the suffix of a draft. */
+    private static final int MAX_NAME_BYTES = 64;
+
     private final OwnRelay relay;
     private final Host host;
     private final Memory.Inbox inbox;
@@ -39,6 +43,10 @@ public final class CHost implements AutoCloseable {
     /** The socket's folder is made if it is missing. Whoever may read that folder may attach. */
     public CHost(Path socket, OwnRelay relay) {
         Path path = requireNoOtherFile(socket.toAbsolutePath());
+        if (path.getFileName().toString().getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES) {
+            throw new KestrelException(
+                    "A socket's name has at most " + MAX_NAME_BYTES + " bytes; give --c-socket a shorter one.");
+        }
         this.relay = relay;
         this.host = Hosts.of(relay.cluster().get(), List.of(relay.address()));
         this.maxSessions = Math.max(1, (Runtime.getRuntime().maxMemory() - RELAY_HEAP_BYTES) / SESSION_HEAP_BYTES);

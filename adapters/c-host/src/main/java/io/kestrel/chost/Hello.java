@@ -47,6 +47,9 @@ final class Hello {
     private static final Pattern KEY_LINE =
             Pattern.compile("\\h*+(\\w++\\h*+=\\h*+(\"[^\"\\\\]*+\"|[\\w-]++)\\h*+)?(#.*+)?");
 
+    /** A byte-order mark, or a zero-width space from a web page. Java's client passes over these too. */
+    private static final Pattern INVISIBLE = Pattern.compile("[\\uFEFF\\u200B]");
+
     final Key key;
     final Filter filter;
     private final UnsafeBuffer fields = new UnsafeBuffer(new byte[BYTES]);
@@ -66,7 +69,7 @@ final class Hello {
         this.filter = fields.getInt(WANTS_EVENTS) != 0 ? ofMessages.withEvents() : ofMessages;
         byte[] text = new byte[field(KEY_BYTES, MAX_KEY_BYTES)];
         region.buffer.getBytes(keyAt, text);
-        this.key = parseKey(new String(text, StandardCharsets.UTF_8));
+        this.key = parseKey(INVISIBLE.matcher(new String(text, StandardCharsets.UTF_8)).replaceAll(""));
     }
 
     static boolean isSubscribers(Region region) {

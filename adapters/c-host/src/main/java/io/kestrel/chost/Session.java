@@ -10,6 +10,7 @@ import io.kestrel.transport.Socket;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.os.WorkerThread;
 import java.io.UncheckedIOException;
+import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -159,7 +160,8 @@ final class Session implements Worker {
         if (ending == null) {
             LOG.warn("Dropped a C client's session, which it may resume", failure);
         } else {
-            LOG.info("Ended a C client's session: {}", ending.why);
+            String withKey = keyId == 0 ? "" : " with the key " + HexFormat.of().toHexDigits(keyId);
+            LOG.info("Ended a C client's session{}: {}", withKey, ending.getMessage());
             outlet.putEnd(ending);
             outlet.publish();
         }

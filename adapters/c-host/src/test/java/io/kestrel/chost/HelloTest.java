@@ -35,6 +35,16 @@ class HelloTest {
     }
 
     @Test
+    void keyIsTakenWithTheInvisibleCharactersThatAnEditorOrAMailerAdds() {
+        byte[] saved = ("\uFEFF" + KEY.replace("role", "\u200Brole")).getBytes(StandardCharsets.UTF_8);
+        put(KEY);
+        memory.putInt(Region.SMALL_RING + 4, saved.length);
+        memory.putBytes(Region.SMALL_RING + FIXED_BYTES, saved);
+
+        assertThat(new Hello(region).key.grant().mayPublishAs(12)).isTrue();
+    }
+
+    @Test
     void textThatWouldBeCostlyToParseIsNoKey() {
         for (String costly : new String[] {
             "a = " + "[".repeat(400_000),
