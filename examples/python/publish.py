@@ -3,10 +3,18 @@
 
 usage: KESTREL_PASSWORD=... publish.py HOST:PORT USER CLIENT-ID
 """
-import codecs, os, socket, struct, sys, threading, time
+import codecs, os, re, socket, struct, sys, threading, time
 
+if sys.argv[1:] in (["-h"], ["--help"]):
+    print(__doc__.rstrip())
+    sys.exit()
+if not re.fullmatch(r"[^: ]+:\d{1,5} [\w-]{1,6} \d{1,10}", " ".join(sys.argv[1:])):
+    sys.exit(__doc__.rstrip())
+password = os.environ.get("KESTREL_PASSWORD", "").strip()
+if not 0 < len(password) <= 10:
+    sys.exit("Set KESTREL_PASSWORD to what `kestrel key password` prints for that user's key.")
 host, port = sys.argv[1].split(":")
-user, session, password = sys.argv[2], sys.argv[3], os.environ["KESTREL_PASSWORD"]
+user, session = sys.argv[2], sys.argv[3]
 link, seq = None, 0  # 0 asks the relay for this client's next number.
 unsettled = False  # whether message `seq` has been sent, and has had no answer
 sending = threading.Lock()  # held for each exchange, so that no heartbeat gets inside a packet or before a login

@@ -3,10 +3,18 @@
 
 usage: KESTREL_PASSWORD=... subscribe.py HOST:PORT USER [FIRST-MESSAGE-NUMBER]
 """
-import os, socket, struct, sys, time
+import os, re, socket, struct, sys, time
 
+if sys.argv[1:] in (["-h"], ["--help"]):
+    print(__doc__.rstrip())
+    sys.exit()
+if not re.fullmatch(r"[^: ]+:\d{1,5} [\w-]{1,6}( \d{1,20})?", " ".join(sys.argv[1:])):
+    sys.exit(__doc__.rstrip())
+password = os.environ.get("KESTREL_PASSWORD", "").strip()
+if not 0 < len(password) <= 10:
+    sys.exit("Set KESTREL_PASSWORD to what `kestrel key password` prints for that user's key.")
 host, port = sys.argv[1].split(":")
-user, password = sys.argv[2], os.environ["KESTREL_PASSWORD"]
+user = sys.argv[2]
 session, number = "", int(sys.argv[3]) if len(sys.argv) > 3 else 1
 
 

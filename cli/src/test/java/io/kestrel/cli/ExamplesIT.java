@@ -11,7 +11,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Users copy the examples, so those must not mislead when something goes wrong. */
 class ExamplesIT {
@@ -182,6 +186,35 @@ class ExamplesIT {
                     () -> results.ids().stream()
                             .anyMatch(id -> results.node(id).stderr().contains("of client 1 is shut out")));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"publish.py", "subscribe.py"})
+    void pythonExampleAnswersWrongArgumentsWithItsUsage(String script, @TempDir Path folder) {
+        assertThat(python(folder, "", script, "--help").succeeds().stdout()).contains("usage: ");
+        for (List<String> wrong : List.of(
+                List.<String>of(),
+                List.of("127.0.0.1", "me", "1"),
+                List.of("127.0.0.1:1", "toolong", "1"),
+                List.of("127.0.0.1:1", "me", "first"))) {
+            String[] command = Stream.concat(Stream.of(script), wrong.stream()).toArray(String[]::new);
+            assertThat(complaintOf(python(folder, "0123456789", command))).contains("usage: ");
+        }
+        assertThat(complaintOf(python(folder, "", script, "127.0.0.1:1", "me", "1"))).contains("kestrel key password");
+    }
+
+    private static String complaintOf(Run python) {
+        assertThat(python.exitCode()).isOne();
+        assertThat(python.stderr()).doesNotContain("Traceback");
+        return python.stderr();
+    }
+
+    private static Run python(Path folder, String password, String... arguments) {
+        ProcessBuilder python = new ProcessBuilder(
+                        Stream.concat(Stream.of("python3"), Stream.of(arguments)).toList())
+                .directory(Path.of("../examples/python").toFile());
+        python.environment().put("KESTREL_PASSWORD", password);
+        return new Run(folder, python).endInput();
     }
 
     /** As client 3, through a relay that it starts. */
