@@ -12,7 +12,6 @@ import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminClient;
 import io.kestrel.client.status.OutdatedClient;
-import io.kestrel.log.ClusterVersion;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Roots;
@@ -112,7 +111,7 @@ final class KeyRotateCommand implements Runnable {
                     .map(found -> new OutdatedClient(
                             found.row().keyId(),
                             Address.ip(HostNames.SYSTEM.current(found.sourceAddress())),
-                            ClusterVersion.FIRST,
+                            Stragglers.UNKNOWN_VERSION,
                             true))
                     .toList();
         } catch (KestrelException _) {

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 
 /** The members, clients and relays that an upgrade, or a step in changing the nodes' key, has yet to reach. */
 record Stragglers(List<Integer> silent, List<Integer> behind, List<OutdatedClient> clients, Map<Long, String> names) {
+    static final int UNKNOWN_VERSION = 0;
+
     static Stragglers of(
             AdminClient answers,
             Predicate<AdminClient.Report> isBehind,
@@ -44,11 +46,11 @@ record Stragglers(List<Integer> silent, List<Integer> behind, List<OutdatedClien
                 + (behind.isEmpty() ? "" : "\nThe nodes " + behind + " " + ofNodes + ".")
                 + (clients.isEmpty() ? "" : "\nThese clients and relays " + ofClients + ":")
                 + clients.stream()
-                        .map(client -> "\n  %s  %-15s  version %d  %s"
+                        .map(client -> "\n  %s  %-15s  version %s  %s"
                                 .formatted(
                                         id(client),
                                         host(client),
-                                        client.version(),
+                                        client.version() == UNKNOWN_VERSION ? "?" : client.version(),
                                         names.getOrDefault(client.keyId(), ""))
                                 .stripTrailing())
                         .collect(Collectors.joining());
@@ -62,7 +64,7 @@ record Stragglers(List<Integer> silent, List<Integer> behind, List<OutdatedClien
                 .put("key", id(client))
                 .put("name", names.get(client.keyId()))
                 .put("host", host(client))
-                .put("version", client.version()));
+                .put("version", client.version() == UNKNOWN_VERSION ? null : client.version()));
         return json;
     }
 
