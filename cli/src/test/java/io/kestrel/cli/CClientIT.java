@@ -436,7 +436,9 @@ class CClientIT {
     @Test
     void examplePublishesAsNobodyIfItsClientIdIsNoNumber() {
         for (String slip : List.of("abc", "91x", "4294967387", "")) {
-            assertThat(library.run("examples/publish", socket, key, slip).exitCode()).as(slip).isEqualTo(2);
+            assertThat(library.run("examples/publish", socket, key, slip).exitCode())
+                    .as(slip)
+                    .isEqualTo(2);
         }
     }
 

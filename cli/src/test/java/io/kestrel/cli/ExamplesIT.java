@@ -200,7 +200,8 @@ class ExamplesIT {
             String[] command = Stream.concat(Stream.of(script), wrong.stream()).toArray(String[]::new);
             assertThat(complaintOf(python(folder, "0123456789", command))).contains("usage: ");
         }
-        assertThat(complaintOf(python(folder, "", script, "127.0.0.1:1", "me", "1"))).contains("kestrel key password");
+        assertThat(complaintOf(python(folder, "", script, "127.0.0.1:1", "me", "1")))
+                .contains("kestrel key password");
     }
 
     private static String complaintOf(Run python) {
@@ -210,8 +211,8 @@ class ExamplesIT {
     }
 
     private static Run python(Path folder, String password, String... arguments) {
-        ProcessBuilder python = new ProcessBuilder(
-                        Stream.concat(Stream.of("python3"), Stream.of(arguments)).toList())
+        ProcessBuilder python = new ProcessBuilder(Stream.concat(Stream.of("python3"), Stream.of(arguments))
+                        .toList())
                 .directory(Path.of("../examples/python").toFile());
         python.environment().put("KESTREL_PASSWORD", password);
         return new Run(folder, python).endInput();

@@ -386,7 +386,9 @@ class KeyChangesIT {
                                                 == KeyFile.read(key).grant().keyId()));
             }
 
-            assertThat(cluster.run("key", "rotate").succeeds().stdout()).contains("auditor").doesNotContain("version 7");
+            assertThat(cluster.run("key", "rotate").succeeds().stdout())
+                    .contains("auditor")
+                    .doesNotContain("version 7");
             cluster.run("key", "rotate", "finish").failsWith(1, "old keys");
         }
     }

@@ -80,7 +80,8 @@ class MoldIT {
             assertThat(lines.gateway.publish(new byte[100])).isInstanceOf(Outcome.Sequenced.class);
 
             Run.until("both lines stop", () -> lines.metric(0, "sending") + lines.metric(1, "sending") == 0);
-            assertThat(lines.clients).allSatisfy(client -> assertThat(client.read().texts).isEqualTo(lines.published));
+            assertThat(lines.clients)
+                    .allSatisfy(client -> assertThat(client.read().texts).isEqualTo(lines.published));
         }
     }
 

@@ -69,7 +69,8 @@ final class Hello {
         this.filter = fields.getInt(WANTS_EVENTS) != 0 ? ofMessages.withEvents() : ofMessages;
         byte[] text = new byte[field(KEY_BYTES, MAX_KEY_BYTES)];
         region.buffer.getBytes(keyAt, text);
-        this.key = parseKey(INVISIBLE.matcher(new String(text, StandardCharsets.UTF_8)).replaceAll(""));
+        this.key = parseKey(
+                INVISIBLE.matcher(new String(text, StandardCharsets.UTF_8)).replaceAll(""));
     }
 
     static boolean isSubscribers(Region region) {

@@ -154,8 +154,9 @@ public final class FeedSource {
         String present = feed.sessionIn(located.subscriber.streamId(), located.subscriber.historyStart());
         if (!session.orElse(present).equals(present)) {
             located.close();
-            throw new SessionEndedException("That session has ended, as the cluster has accepted a loss or been formatted"
-                    + " again; reconcile what you have read, then log in to the feed anew.");
+            throw new SessionEndedException(
+                    "That session has ended, as the cluster has accepted a loss or been formatted"
+                            + " again; reconcile what you have read, then log in to the feed anew.");
         }
         return located;
     }

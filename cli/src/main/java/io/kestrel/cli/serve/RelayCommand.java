@@ -159,8 +159,8 @@ public final class RelayCommand implements Runnable {
         try (Relay relay = new Relay(
                         Hosts.of(cluster, feeds), cluster, key(), address, feeds, new Relay.Options(threads));
                 SoupServer soup = soupAddress == null ? null : serveSoup(relay, address);
-                MoldServer mold = line.map(
-                                it -> new MoldServer(() -> relay.cluster().withRelays(List.of(address)), relay::isCurrent, key(), it))
+                MoldServer mold = line.map(it -> new MoldServer(
+                                () -> relay.cluster().withRelays(List.of(address)), relay::isCurrent, key(), it))
                         .orElse(null);
                 Watchdog watchdog = new Watchdog();
                 MetricsServer metrics = new MetricsServer(
