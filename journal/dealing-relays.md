@@ -33,3 +33,8 @@ Our first version spared only bytes from the archive, and the relays then moved 
 
 **A relay waited for ever behind subscribers.** That change failed the class's other test: the relay got 90 kB/s of a stream of 1,000. Twelve subscribers, too many for the thread, had been late for over 5 s, so their sweep went first and the relay's got an eighth of its pace.
 Before, the timing had happened to spare it. A sweep that carries a relay now yields only to another such.
+
+## At full size
+
+**The question for a borrowed machine.** Do 5,000 subscribers of ten topics, and 1,500 or 2,000 of the whole stream, now get through a minute with the three faults?
+The quiet machines on which we compared the builds lack AVX-512, so they carry only 700 of the whole stream, and our own was busy. One machine of 32 cores answers it.
