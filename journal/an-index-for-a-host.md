@@ -46,3 +46,16 @@ The scan now has no branch that depends on a tag, and a reader touches the recor
 | both | 11.7 | 11.0 | 280,000 | 1.6; 5.6 | 0.49 |
 
 Readers spend what it saves on more wake-ups, until the host is full. So its worth shows only at the limit, and we did not run 500 without it.
+
+## Timed again, without the wake-ups
+
+We meant to delete the index unless it gained by itself. So we ran 240 lone subscribers of ten topics, twelve to a thread, in 20 processes on 20 cores. A thread then wakes once for twelve, and what is left is the reading.
+These are three alternating runs of 8 s at the peak, and every hash was right. The host withheld many cores, most of all in the first runs, and the cluster took only 1.0M and 1.2M a second in two of those without the index.
+
+| | readers' cores | ns for a delivery | the relay's cores |
+|---|--:|--:|--:|
+| without | 10.2; 11.4; 15.7 | 1,420; 1,380; 1,260 | 0.26; 0.28; 0.31 |
+| with | 6.3; 6.5; 7.5 | 500; 560; 630 | 0.44; 0.46; 0.46 |
+
+It halves a reader's work at the least, for 0.15 of a core at the relay, so it stays. Five runs of 70 such readers on a crowded machine agreed: none fell behind in three with it, and 10 and 30 did in two without.
+We have still not run 500 processes without it.
