@@ -80,3 +80,17 @@ A group that is over 80% busy cannot follow such a burst.
 
 **The question for a borrowed machine.** Do 5,000 subscribers of ten topics, and 1,500 or 2,000 of the whole stream, now get through a minute with the three faults?
 The quiet machines on which we compared the builds lack AVX-512, so they carry only 700 of the whole stream, and our own was busy. One machine of 32 cores answers it.
+
+It was an EPYC of family 25 with AVX-512. We ran each case three times in turn, on the new build without the trace, and gave it back after 18 minutes. [Capacity](../docs/internals/capacity.md#at-the-peak) has the table. No hash was wrong.
+
+| case | undisturbed that fell behind | the earlier build, on another such machine | seconds of a core withheld |
+|---|---|---|---|
+| 1,500 of blocks | 0; 0; 0 | 0; 379; 832 | 150; 76; 81 |
+| 5,000 | 0; 0; 0 by the count, but see below | 0; 0; 312 | 49; 170; 81 |
+| 2,000 of blocks | 167; 0; 83 | 505 to 1,010, with two relays and one lane | 417; 533; 52 |
+
+**The count flatters.** The benchmark calls a subscriber disturbed if any fault of the run strikes its process, however much later. In two runs of the 5,000, the report for each second shows 313 behind from the warm-up on, in such a process. One of those groups never came back (slow-893).
+The old build had one such run in the comparison above, on a host that was short of cores, and the new one none. We have not traced it. A core that the host withholds, the core's other thread and the compiler are all possible.
+
+**Why 2,000 fail.** The cluster was short of the peak before the first fault, since three nodes, four relays, ten witnesses and the publisher had eight cores. It sank further while a relay's readers fetched copies, and the groups have no reserve for the bursts that follow.
+Those low counts therefore say little, as the stream was slower. That job still needs a second host.
