@@ -37,4 +37,21 @@ Chaos's own clusters are new, and their readers never meet the oldest segment as
 The first mend covered only the readers that follow a run, and the next run ended in its second round, as the final replays met the same edge. Both now share the rule.
 
 The third run had this release's new reading and credit. It ended after 27 minutes and eleven sound rounds. Both readers from the start had started again, so nobody had read 11 s of expired messages, and the checker called that a hole.
-It now allows a hole only among messages that are older than the run, on a cluster that is not its own and that expires. Each subscriber must still have none. **No run has yet lasted 90 minutes.**
+It now allows a hole only among messages that are older than the run, on a cluster that is not its own and that expires. Each subscriber must still have none.
+
+## Ninety minutes
+
+The fourth run, of fed69beb with seed 41, lasted its 90 minutes on four cores of a crowded host. All 37 rounds kept the promises, and nothing grew by more than the script allows. Cells are the medians of each third.
+
+| | first | second | last |
+|---|--:|--:|--:|
+| a node's heap, MiB | 54.7 | 60.5 | 62.9 |
+| its private memory, MiB | 544 | 557 | 565 |
+| its threads; open files; mappings | 89; 94; 576 | 89; 96; 576 | 89; 96; 577 |
+| the relay's heap; its private memory, MiB | 10.2; 170 | 10.2; 182 | 10.2; 183 |
+| a publisher's heap; a subscriber's, MiB | 5.5; 5.5 | 5.5; 5.8 | 5.5; 5.9 |
+| an acknowledgment's p50, ms | 1.8 | 1.9 | 2.1 |
+
+A node's heap stayed at 63 to 64 MiB for the last eleven rounds, which fits the bounds above. The subscriber's heap rose by 0.5 MiB, and was not traced.
+The p50 was 2.7 to 2.8 ms in the last three rounds, and as high in rounds 7, 12 and 15, so this host cannot show a drift of less than a half.
+The run still had no service, multicast, MoldUDP64 or C program, and it is older than the fixes that the last checks brought.
