@@ -318,4 +318,5 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [An independent check of groups, sweeps, sets and early outputs](check-of-groups-sweeps-and-sets.md)
 - [An independent check of the tests changed since c2a8f16f, the C client, the feeds and wide windows](check-of-tests-for-c-and-feeds.md)
 - [An independent check of the C client, feeds, jumbo frames and the index](check-of-c-feeds-and-jumbo-frames.md)
+- [An independent check of the changes since fed69beb](check-of-the-last-changes-to-0.3.0.md)
 - [An independent check of the venue's parts, as a new user](check-of-the-venue-as-a-stranger.md)
