@@ -42,6 +42,7 @@ One trace is left by going back: the earlier release never deletes `spare.second
 | `FeedBalancerIT`, `PlainClient`, the simulator's threads | No assertion changed. A thread that a host supplies passes its exception on, as a real one does. |
 | A comment in `BusyDiskScenarioTest`, and one file fewer that is exempt from the lint | Nobody had listed these. Neither eases anything. |
 | The audit | As strict. The old readers are hashed as before, and no limit or fault was taken out. Only the new feeds and outputs are compared without positions, and only the new C gateway is left out of the timeline. |
+| The audit's `forget` | As strict. It moves a node's shared memory away before it removes it, so the node still finds none. |
 | `ops/drill` with two releases | It leaves out the other procedures, which its first form still runs, and a release needs both. The earlier gateway stops before the raise, which is meant to shut it out. |
 | `RollingUpgradeIT`, since f74c9c26 | As strict. A helper moved unchanged. The raise at its start went, as a new cluster now starts at that version. |
 | `RevocationAfterLossTest`, since f74c9c26 | As strict. The same two forgeries are built by the shared helper, which encrypts them. The second test still demands an answer, so such a forgery does get through. |
