@@ -31,3 +31,39 @@ Each of these failed once, and was the scenario's fault. No limit or rule was ea
 | A crawling member was not told that it was behind | On a starved host, 5 ms for each message was nearly enough to keep up. | It takes 20 ms. |
 
 ## Results
+
+**No record had a lost, doubled, moved or altered message, in any run.** One run showed a wrong answer: a live gateway was called silent.
+
+### The first runs, on a starved host
+
+The host's load was 90 to 250 on the 14 to 16 cores that these runs could use, so a JVM took up to 35 s to start. Their failures of timing are neither passes nor findings.
+
+| build | scenarios | result |
+|---|---|---|
+| fed69beb5 | 7, and then the run was given up | `unsealed-cold-tier`, `stale-survivor`, `uneven-turns` and `rolling-upgrade` held. `changing-keys` and `multicast` each failed the three rules about waits. `grow-and-shrink` was cut short, as a standby took 35 s to start. An eighth was killed by mistake. |
+| fed69beb5 | `previous-release` | 598,072 acknowledgments, 8.4M deliveries and 597,344 outputs were right, through an upgrade of f74c9c26 with its gateways, readers, relay and service running. The three rules about waits failed. The search found 74,312 payloads in 32 MB before the upgrade, and none in 185 MB after the raise. |
+| fed69beb5 | `old-numbers`, `expiry-stays`, `rolled-back` | All held, once the mistakes above were mended. The first run of `old-numbers` also failed a rule about waits. |
+| bbc7ef922 | 33 | 27 held every rule, and 6 failed 11 rules, all about waits: `crashes`, `filtered-readers`, `bad-disks`, `five-nodes`, `returning-host` and `service-copies`. There were 2.8M acknowledgments and 17M deliveries. |
+
+In four of those six, every slow message had been given to a `pub` that had yet to give its first answer. In `five-nodes`, the rebooted nodes took 21 s to start and greet each other.
+In `service-copies`, service was back after 11.1 s, where 10 are allowed. `departures`, `removed-and-gone`, `lost-site` and `two-cold-stores` were not reached.
+
+### The peak's scenarios at low rates
+
+These had 12 cores, on the same host. The build is fed69beb5 unless another is named.
+
+| scenario | messages a second | result |
+|---|--:|---|
+| `adapters` | 30,000 | All 31 rules held, at the third run here. Each of the first two had one of the mistakes above. A run on the starved cores before them was cut short. |
+| `peak-doctored` | 10,000 | All 28 held. |
+| `peak-changing-keys` | 50,000 | All 30 held. A run at 10,000 on the starved cores did not get under way. |
+| `peak-three-nodes` | 200,000 | All 28 held. |
+| `peak-outages` | 200,000 | **Two of 29 failed.** After the reboot, a forwarded gateway was called silent while it ran, and the last gateway was served after 12.6 s. |
+| `peak-outages`, bbc7ef922 | 200,000 | **Four failed,** as a full build had begun beside it: the rate, two rules about waits, and a copy of the service that gave up at its start. No gateway was called silent. |
+
+The false `silent` led to [wrong-975](bugs/wrong-975-silent-behind-a-full-socket.md), which the simulator reproduces when a starved socket drops all of a gateway's reports. That this was the cause here is inferred, since that run kept no rows.
+
+### Two weaknesses of the kit
+
+- `peak-outages` starts a copy of the service while every voter is down. If the reboot takes over about 7 s, that copy gives up as documented, and a rule fails.
+- The rule that a node catches up within 30 s passed with 31.9 s, as the last `status` may begin before the limit and end after it.
