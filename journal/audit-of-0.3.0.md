@@ -46,7 +46,7 @@ The host's load was 90 to 250 on the 14 to 16 cores that these runs could use, s
 | bbc7ef922 | 33 | 27 held every rule, and 6 failed 11 rules, all about waits: `crashes`, `filtered-readers`, `bad-disks`, `five-nodes`, `returning-host` and `service-copies`. There were 2.8M acknowledgments and 17M deliveries. |
 
 In four of those six, every slow message had been given to a `pub` that had yet to give its first answer. In `five-nodes`, the rebooted nodes took 21 s to start and greet each other.
-In `service-copies`, service was back after 11.1 s, where 10 are allowed. `departures`, `removed-and-gone`, `lost-site` and `two-cold-stores` were not reached.
+In `crashes`, `filtered-readers` and `service-copies`, service was back 11 to 13 s after a restart, where 10 are allowed. `departures`, `removed-and-gone`, `lost-site` and `two-cold-stores` were not reached.
 
 ### The peak's scenarios at low rates
 
