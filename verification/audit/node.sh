@@ -77,6 +77,12 @@ kill_at() {
     end KILL
 }
 
+# Clients that share the folder go on making files in it, which can make `rm` fail. So it is first moved away.
+forget() {
+    if [[ -e $(shared) ]]; then mv -T "$(shared)" "$(shared).forgotten"; fi
+    rm -rf "$(shared).forgotten" || rm -rf "$(shared).forgotten"
+}
+
 exchange() {
     if [[ -e $1 ]]; then mv "$1" "$1.moving"; fi
     if [[ -e $1.aside ]]; then mv "$1.aside" "$1"; fi
@@ -105,7 +111,7 @@ for verb; do
     release=*) echo "$value" >"$DIR/release" ;;
     pause) if p=$(pid); then kill -STOP "$p"; fi ;;
     resume) if p=$(pid); then kill -CONT "$p"; fi ;;
-    forget) rm -rf "$(shared)" ;;
+    forget) forget ;;
     unlink-witness) rm "$(shared)"/*.witness ;;
     # The syncs keep a real power loss from undoing these three.
     wipe) rm -rf "$DATA" && sync "$(dirname "$DATA")" ;;

@@ -141,8 +141,10 @@ class Venue:
             "forwarded gateways", {"after": after, "expected": [*FORWARDED_CLIENTS], "relayed": relayed}
         )
 
-    def __exit__(self, trouble: object, *_: object) -> None:
+    def __exit__(self, _kind: object, trouble: object, _trace: object) -> None:
         cluster, recorder = self.cluster, self.recorder
+        if trouble:  # The steps below may fail too, and would hide it.
+            cluster.observe("interrupted", str(trouble))
         recorder.stop_load()
         self.adapters.stop_gateway()
         for n in self.operator.roles:
