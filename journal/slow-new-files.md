@@ -70,3 +70,21 @@ It was repeated at half the rate for 27 s, with 16 sockets. A follower was wiped
 | slowed to 537 ms | after | 3.3 GB in 6.7 s | all | 75 ms |
 
 So neither the copy nor the disk made publishers wait at this size, and slow files did. That the run of 28 GB had slow files is an inference. It was not repeated.
+
+## The audit on these changes
+
+Each scenario ran once, on the quiet host. The audit had meanwhile gained a second relay, groups, feeds and C programs, so its load is heavier than in the trace above, and the runs do not isolate these changes.
+
+| scenario | rules held before | now | what the record shows |
+|---|--:|--:|---|
+| `peak-three-nodes` | 21 of 23 | **28 of 28** | Its first 35 s had no wait over 1.2 s. The longest, 4.2 s, came later. |
+| `peak-changing-keys` | 23 of 25 | 27 of 30 | The first 50 s kept the limit, with one wait of 4.2 s. **The rolling restarts did not:** waits of up to 7.0 s, 4,838 unknown outcomes, 1.92M a second, and a standby over 4 s behind. |
+| `peak-defaults` | 23 of 23 | **26 of 28** | Waits of up to 6.5 s, and 1.89M a second. It was slow from before its first fault, and mostly after it recycled files. It is not traced, and these changes are not ruled out. |
+
+In the rolling restarts a returning node copied at 25 to 330 MB/s, so it hardly gained. The scenario goes on once that node has what was committed at its start, and so stopped the leader while the node was 1.6 to 2.4 GB behind.
+The majority then needed it, and a commit waited for 2.4 to 3.8 s while it copied at 580 to 930 MB/s. Why it copied so slowly before is not traced. The likely cause is cold code on a host with no core to spare. So slow-14 stays open.
+
+## The second thread had a cost
+
+It first worked whenever the log was busy. `SecondSiteTest` then failed on one seed of three: a catch-up raised the publishers' p99 by 27%, where it had been 15% and the limit is 25%. We had left that test to the full run.
+The thread now works only if the log filled a quarter of a segment during the first thread's last reservation, which is 60 ms at the peak. That seed is back at 15%. **All figures above are from before this change.**

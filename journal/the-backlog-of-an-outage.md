@@ -39,3 +39,8 @@ A message that is held back fails as never sent, which serves its caller better 
 | 600,000 | 1.3M | none | 11.3 s | rate, waits, the return within 10 s, the relay's use |
 
 The earlier build was not run at these rates, where its heap might have sufficed too.
+
+## At the peak again
+
+On the quiet host, at 2M a second, **all 29 rules held,** in one run. Every gateway was served within 6.7 s of a majority's return, and the longest wait with a majority was 2.9 s. 6.0M outcomes were unknown, over two outages.
+An attempt just before had no verdict, as the audit failed to restart one node. The two changes were not run apart.

@@ -22,12 +22,17 @@ public final class SegmentPreallocator implements AutoCloseable {
     private static final int CHUNK_BYTES = 64 << 10;
     private static final long BUSY_BYTES_PER_SECOND = 40 << 20;
     private static final long BUSY_LEAD_SECONDS = 1;
+    /** A reservation is slow if the log fills this share of a segment meanwhile. */
+    private static final double SLOW_SHARE = 0.25;
+
     private static final long MIN_CHUNK_GAP_NS = TimeUnit.MICROSECONDS.toNanos(100);
     private static final long MAX_CHUNK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final boolean isHelper;
+    /** Null unless this is a helper. */
+    private final SegmentPreallocator helped;
+
     private final String name;
     private final Segments segments;
     private final Disk disk;
@@ -43,6 +48,10 @@ public final class SegmentPreallocator implements AutoCloseable {
     private long sampledNs;
     private long sampledDurable;
     private long bytesPerSecond;
+    /** When the last step began, if it reserved a file; otherwise {@link Long#MAX_VALUE}. */
+    private long reservedSinceNs = Long.MAX_VALUE;
+    /** How long the last reservation kept this thread away. */
+    private volatile long reserveNs;
 
     /** @param diskHasTime whether the disk can spare the time to fill a file */
     public SegmentPreallocator(
@@ -53,7 +62,7 @@ public final class SegmentPreallocator implements AutoCloseable {
             long durable,
             long nowNs) {
         this(
-                false,
+                null,
                 segments,
                 policy,
                 diskHasTime,
@@ -63,15 +72,15 @@ public final class SegmentPreallocator implements AutoCloseable {
     }
 
     private SegmentPreallocator(
-            boolean isHelper,
+            SegmentPreallocator helped,
             Segments segments,
             Retention.Policy policy,
             BooleanSupplier diskHasTime,
             UnsafeBuffer zeros,
             long durable,
             long nowNs) {
-        this.isHelper = isHelper;
-        this.name = isHelper ? "spare.second" : "spare.partial";
+        this.helped = helped;
+        this.name = helped != null ? "spare.second" : "spare.partial";
         this.segments = segments;
         this.disk = segments.disk();
         this.segmentBytes = segments.geometry().segmentBytes();
@@ -83,9 +92,9 @@ public final class SegmentPreallocator implements AutoCloseable {
         this.sampledNs = nowNs;
     }
 
-    /** Before this one's thread starts. The result is for another thread, and works only while the log is busy. */
+    /** Before this one's thread starts. The result is for another thread, and works only while this one is too slow for a busy log. */
     public SegmentPreallocator helper() {
-        return new SegmentPreallocator(true, segments, policy, () -> false, zeros, sampledDurable, sampledNs);
+        return new SegmentPreallocator(this, segments, policy, () -> false, zeros, sampledDurable, sampledNs);
     }
 
     /** Before a new cluster's writer starts. A node that returns has no time for this: it is missed meanwhile. */
@@ -102,6 +111,10 @@ public final class SegmentPreallocator implements AutoCloseable {
 
     /** Takes one step if it is due, and returns when to come back at the latest. */
     public long prepare(long durable, long nowNs) {
+        if (reservedSinceNs <= nowNs) {
+            reserveNs = nowNs - reservedSinceNs;
+            reservedSinceNs = Long.MAX_VALUE;
+        }
         if (nowNs - sampledNs >= SAMPLE_NS) {
             long sample = (long) ((durable - sampledDurable) * 1e9 / (nowNs - sampledNs));
             // A busy log that stands still for a moment may be waiting for a file.
@@ -111,7 +124,9 @@ public final class SegmentPreallocator implements AutoCloseable {
         }
         if (nowNs >= dueNs) {
             try {
+                boolean hadFile = filling != null;
                 dueNs = nowNs + step(durable);
+                reservedSinceNs = !hadFile && filling != null ? nowNs : Long.MAX_VALUE;
             } catch (UncheckedIOException e) {
                 LOG.warn("Cannot prepare the next segment: {}", e.getMessage());
                 close();
@@ -134,7 +149,7 @@ public final class SegmentPreallocator implements AutoCloseable {
     }
 
     private long step(long durable) {
-        if (isHelper && !isBusy()) {
+        if (helped != null && !(isBusy() && helped.reserveNs / 1e9 * bytesPerSecond > SLOW_SHARE * segmentBytes)) {
             discard();
             return SAMPLE_NS;
         }

@@ -60,8 +60,17 @@ class SegmentPreallocatorTest {
     }
 
     @Test
+    void helperDoesNothingWhileReservationsAreQuick() {
+        try (SegmentPreallocator helper = helperAfterAReservationOf(1000)) {
+            helper.prepare(CURRENT, NOW_NS);
+
+            assertThat(archive.disk.list()).doesNotContain("spare.second");
+        }
+    }
+
+    @Test
     void helperKeepsAFileOnlyWhileTheLogIsBusy() {
-        try (SegmentPreallocator helper = preallocator(Long.MAX_VALUE).helper()) {
+        try (SegmentPreallocator helper = helperAfterAReservationOf(NOW_NS)) {
             duringNextCreation = () -> prepare(Long.MAX_VALUE, CURRENT);
             helper.prepare(CURRENT, NOW_NS);
             helper.prepare(CURRENT + SEGMENT, NOW_NS);
@@ -78,6 +87,15 @@ class SegmentPreallocatorTest {
             }
 
             assertThat(archive.disk.list()).doesNotContain("spare.second");
+        }
+    }
+
+    private SegmentPreallocator helperAfterAReservationOf(long durationNs) {
+        try (SegmentPreallocator first = preallocator(Long.MAX_VALUE)) {
+            SegmentPreallocator helper = first.helper();
+            first.prepare(CURRENT, NOW_NS);
+            first.prepare(CURRENT, NOW_NS + durationNs);
+            return helper;
         }
     }
 
