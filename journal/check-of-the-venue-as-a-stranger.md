@@ -33,6 +33,8 @@ Segments had 1 MiB. The host had a load of 100 to 250 on 32 cores, so nothing he
 | restore from the bucket of a list of stores | with the fixes | 258,906 | held |
 | the change of keys again, with the mock mended | de699b34 | 526,344 | held, and the line stopped |
 | the change of members and expiry again | de699b34 | 235,826 | held |
+| the backup and restore again | de699b34 | 344,319 | held |
+| the upgrade and the raise again | de699b34 | 319,473 | held |
 
 After a loss, the count is that of the new history. Requests and logins under the old session's name were then tried at five numbers, before and after the relays' restart, and none got a message.
 
