@@ -39,6 +39,7 @@ One trace is left by going back: the earlier release never deletes `spare.second
 | `ResumptionTest` | Stricter. The old case demanded that a holder two generations ahead be replaced, which was the bug. |
 | `ReplicatedStateTest` | It compares more, at two versions. Its 300 tries are now shared between them. |
 | `KeyChangesIT` | Stricter by one assertion. |
+| `SegmentPreallocatorTest` (4be977e8) | As strict. The second thread now works only after a slow reservation, so its test first makes one. The assertions are the same, and a new test has the quick case. `SecondSiteTest`, whose failure led to that, was not touched. |
 | `FeedBalancerIT`, `PlainClient`, the simulator's threads | No assertion changed. A thread that a host supplies passes its exception on, as a real one does. |
 | A comment in `BusyDiskScenarioTest`, and one file fewer that is exempt from the lint | Nobody had listed these. Neither eases anything. |
 | The audit | As strict. The old readers are hashed as before, and no limit or fault was taken out. Only the new feeds and outputs are compared without positions, and only the new C gateway is left out of the timeline. |
