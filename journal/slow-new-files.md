@@ -88,3 +88,4 @@ The majority then needed it, and a commit waited for 2.4 to 3.8 s while it copie
 
 It first worked whenever the log was busy. `SecondSiteTest` then failed on one seed of three: a catch-up raised the publishers' p99 by 27%, where it had been 15% and the limit is 25%. We had left that test to the full run.
 The thread now works only if the log filled a quarter of a segment during the first thread's last reservation, which is 60 ms at the peak. That seed is back at 15%. **All figures above are from before this change.**
+With reservations of 537 ms at 1M a second, two runs after it held the rate, with longest gaps of 36 and 56 ms, so the thread does join. Their p99s were 1.1 and 1.6 s, nearly all before the offer, on a host at a load of 100. A third found its port taken.
