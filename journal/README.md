@@ -252,6 +252,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Where the time goes](where-the-time-goes.md)
 - [Measuring the work on headroom and fail-over as a whole](measuring-headroom.md)
 - [Measuring release 0.2.0](measuring-the-release.md)
+- [Measuring release 0.3.0](measuring-0.3.0.md)
 - [Closing on the floor: where the microseconds went](closing-on-the-floor.md)
 - [The disk's tail, fresh files, and 5M for a minute](the-disks-tail.md)
 - [Raising the rate, thread by thread](raising-the-rate.md)

@@ -67,7 +67,7 @@ Holding the leader back for such a follower would let a slow node slow the clust
 
 ## The merged build on Zen 3
 
-These had 32 quiet cores, at "Go on waking a replicator that owes a live follower word of a commit". [The manual](../docs/internals/performance.md#beyond-the-peak) has the other runs of that sitting. None broke a promise.
+These had 32 quiet cores, at "Go on waking a replicator that owes a live follower word of a commit". [A later entry](measuring-0.3.0.md#figures-that-left-the-manual) has the other runs of that sitting. None broke a promise.
 
 | case | p50 / p99 |
 |---|--:|

@@ -114,7 +114,7 @@ Those do not fit beside three nodes, 400 gateways, four relays and ten witnesses
 ## The same build on a quiet host, beside the first
 
 The runs of the last section shared a full host. These had a quiet 32-core virtual machine without AVX-512, and four subscribers or one. The two builds took turns, three times. Cells are p50 / p99 in ms, of the median run and then the worst.
-[The manual](../docs/internals/performance.md#release-030) has the flags. The newer build holds many changes, whose own entries time them alone as far as that was done.
+[A later entry](measuring-0.3.0.md#figures-that-left-the-manual) has the flags. The newer build holds many changes, whose own entries time them alone as far as that was done.
 
 | | 3e604f28 | a8b778fd or a6a20a5f | the floor |
 |---|---|---|---|
