@@ -63,7 +63,29 @@ These had 12 cores, on the same host. The build is fed69beb5 unless another is n
 
 The false `silent` led to [wrong-975](bugs/wrong-975-silent-behind-a-full-socket.md), which the simulator reproduces when a starved socket drops all of a gateway's reports. That this was the cause here is inferred, since that run kept no rows.
 
-### Two weaknesses of the kit
+### At the full rate
+
+These ran on eb5a528e4, on the quiet host, with the new clients.
+
+| scenario | result |
+|---|---|
+| `peak-three-nodes`, `peak-five-nodes` | All 28 rules held in each. |
+| `peak-defaults` | **Two failed:** it took 1.89M a second, and messages waited for over 5 s. |
+| `peak-changing-keys` | **Three failed:** it took 1.92M, messages waited for over 5 s, and in the end the standby was over 4 s behind. |
+| `peak-outages` | The first run has no verdict, since the kit never restarted node 0. With the kit mended, all 29 held. |
+
+The kit's `forget` removed a node's shared memory with `rm -rf`, while the clients beside node 0 were making files there. That this is what failed is inferred: a later error hid the first one. The folder is now moved away first, and both errors are recorded.
+
+### The repeat after the fixes
+
+This ran on ac9b474ae, which lacks one later change, to how segments are reserved. The host's load was 60 to 160 on 28 cores, and the time did not reach for all 48 scenarios.
+
+- Every rule held in `departures`, `removed-and-gone`, `lost-site`, `two-cold-stores`, `multicast`, `changing-keys` and `old-numbers`.
+- At the highest load, `previous-release` again failed the three rules about waits, and `adapters` failed four: the rate, the waits, the gateways' paths, and the opening that is described below.
+  **So `previous-release` has never passed its rules about waits,** as it has never had a quiet host.
+
+### Weaknesses of the kit
 
 - `peak-outages` starts a copy of the service while every voter is down. If the reboot takes over about 7 s, that copy gives up as documented, and a rule fails.
 - The rule that a node catches up within 30 s passed with 31.9 s, as the last `status` may begin before the limit and end after it.
+- `adapters` does not wait for its C gateway to reopen before the next fault. On a starved host that opening met the fault, timed out as documented, and failed a rule.
