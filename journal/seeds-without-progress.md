@@ -68,3 +68,16 @@ Number 60 went while the stream ended at 21, so the leader answered `GAP`. The o
 
 At 0761128c, a sync of the tail's copy failed as the faults ended, and the node rightly stopped 0.8 ms later. `Aftermath` had seen it running, and never started it again.
 A node whose disk failed a call in the last 50 ms is now looked at once more, and is not chosen for a bare majority. One that stops later still fails the run. `AftermathTest` scripts both.
+
+## New seeds of 0.3.0
+
+These ran on a crowded machine, and each run was ended by the clock.
+
+| build | first seed | seeds | failed |
+|---|--:|--:|---|
+| fed69beb | 10000000 | 39,238 | 7: [hang-931](bugs/hang-931-a-slow-boot-clock-prolonged-a-hold.md)'s symptom on 10032268, which holds since; [hang-932](bugs/hang-932-a-mount-went-while-a-store-was-adopted.md); [hang-933](bugs/hang-933-a-grace-hid-the-start.md); three of [wrong-934](bugs/wrong-934-early-notices.md); and one of other-843, which is open |
+| d8a5abea | 10040000 | 7,528 | none |
+| 1dd15233 | 10050000 | 3,066 | none |
+| ac9b474a | 10060000 | 3,041 | none |
+
+Another 29 seeds were reported as "the run hangs", which goes by the wall clock. The process had been suspended for minutes, or had one core for twelve threads. Each was run once more on the same build, and held.
