@@ -48,3 +48,8 @@ No limit was changed, and nothing was run again.
 - The clients' machine was too small for its JVMs' starts, and the pinned reader's record was not kept.
 
 There was no cold tier, the rate was about 1,500 messages a second, and the kernel did not reboot. [The earlier limits](power-cuts.md#what-such-a-cut-cannot-show) stand.
+
+## After the last fixes
+
+**Question, written before the run.** A busy log now gets its files [from two threads](slow-new-files.md), which rename each into place. The run above never reached the 40 MiB a second at which that begins.
+Does a cut while files are made so lose anything, or keep a node from starting? And does the result above hold for the last build, with replays that cover each cut?
