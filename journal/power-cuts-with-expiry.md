@@ -53,3 +53,19 @@ There was no cold tier, the rate was about 1,500 messages a second, and the kern
 
 **Question, written before the run.** A busy log now gets its files [from two threads](slow-new-files.md), which rename each into place. The run above never reached the 40 MiB a second at which that begins.
 Does a cut while files are made so lose anything, or keep a node from starting? And does the result above hold for the last build, with replays that cover each cut?
+
+**Answer.** In edc19002c nothing was lost, moved, doubled or reordered, and every node started. The nodes' machines now had four cores, and the clients' eight. In three minutes, 5 cuts hit all three, 6 hit two, and 4 hit one.
+
+| | busy | expiring |
+|---|---|---|
+| setting | direct writes, segments of 16 MiB, no expiry; one more gateway sent 60 MB a second, whose 98,770 messages were all sequenced but not recorded | buffered, as above; 11 orders deleted something |
+| acknowledgments, each in place | 384,027 | 398,846 |
+| replays | each node, of all that was recorded | 19, none of which broke a rule; 77% of the messages were in one |
+| rules that held | 10 of 12 | all 12, the three that had failed among them |
+| the longest wait for service | 4.8 s | 3.8 s |
+
+Both threads made files on every node. Of the busy cluster's starts, ten found `spare.partial` left over, four found `spare.second`, and one mended a torn last block from its copy. `verify` passed on all 6.3 GB.
+These machines save every new name at any sync, so a missing sync of the folder would probably not have shown.
+
+The two failures were the first two rules above. `pub` again took two timeouts. And 102 messages timed out when node 1 was cut while node 0 was still 500 MB behind, so only one node was in good standing. We had marked that as the fault of a minority, which it was not.
+Node 0 copied only 25 to 40 MB a second there, which we did not trace.
