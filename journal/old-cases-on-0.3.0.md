@@ -11,7 +11,7 @@ Each case is a script that once showed a bug on real processes. They ran a few a
 | cases of the bugs of | there are | run | hold, some after the changes below | show what the changelog announces |
 |---|--:|--:|--:|--:|
 | f74c9c26 | 13 | 12 | 12 | |
-| 2467017b | 124 | 95 | 95 | |
+| 2467017b | 124 | 103 | 102 | 1 |
 | 9013643 | 168 | 57 | 55 | 2 |
 
 The keys that they make were given `--write all`, and a call of `Host`'s constructor got its new arguments, as the changelog asks. The case about resume codes was ported to `Holder`.
@@ -20,12 +20,13 @@ The keys that they make were given `--write all`, and a call of `Host`'s constru
 |---|---|---|
 | `false-fell-behind` | After its source had been paused for 300 ms, a subscriber was told that a message of 97 ms was 397 ms old. | Outdated by "A notice of falling behind may now be early". That line named only the network's delay, and now names [the pause](never-late.md#a-follower) too. |
 | `known-2.2-long-message-ends-soup-readers` | A session ends at a message of 64 KiB, and names the number to log in at. | Outdated by "A SoupBinTCP session ends at a message that no packet can hold". |
+| `fenced-retry-stays-unknown` | A fenced gateway's retries of free numbers stay unknown. | Outdated since 0.2.0, by "An ended gateway's retry of a free number stays *unknown*". |
 | `fix-reset-logon-stops-the-gateway` | No verdict, as it counted more reports than orders. | Outdated by the fix for "A logon with ResetSeqNumFlag lost reports". Its counterparty answers no TestRequest, so earlier reports came again, all with PossResend. It holds when it counts each round's own. |
 | `lost-history-object`, `leftover-flag-gives-up-survivor` | No verdict, as a second loss was not accepted. | Outdated by "An `--accept-loss` that has served is ignored until the node has run once without it". Both hold with such a run. |
 | `fix-drops-reports-after-format`, `fix-order-vanishes-after-long-outage`, `shorter-gateway-timeout-silences-live-gateways` | Once each, no verdict, as a new cluster did not start. The nodes' logs were not kept. | **Not explained.** Each held in another run. The test suite, which takes ports from the same range, was running at about those times, so we suspect a taken port. A loop that kept the logs then founded 24 clusters with no failure. |
 
-**Not run,** for lack of time: 111 cases of 9013643, and 29 of 2467017b that are neither losses nor wrong answers. `retries-outlive-an-outage` needs the whole machine at the peak.
-Only 18 runs were on edc19002c, among them four repeats for late changes to silent gateways and host names. No case or power cut saw 4be977e8d, which narrows when the second thread reserves files.
+**Not run,** for lack of time: 111 cases of 9013643, and 21 of 2467017b that are neither losses nor wrong answers. `retries-outlive-an-outage` needs the whole machine at the peak.
+Only 26 runs were on edc19002c, among them four repeats for late changes to silent gateways and host names. No case or power cut saw 4be977e8d, which narrows when the second thread reserves files.
 
 ## The rest
 
