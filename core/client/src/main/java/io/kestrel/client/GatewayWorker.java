@@ -2,10 +2,9 @@ package io.kestrel.client;
 
 import io.kestrel.log.Topic;
 import io.kestrel.log.os.LentMemory;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -23,7 +22,7 @@ import org.agrona.concurrent.NanoClock;
  * message's time runs from the caller's call, not from when the connection found room for it. The connection times
  * it out too, no sooner, so that it can drop a retry that nobody waits for.
  */
-final class GatewayWorker implements Worker {
+final class GatewayWorker extends AbstractWorker {
     private static final int OUTBOX_BYTES = 2 << 20;
     /** The waiting room is this many times the credit, so that callers ride out a short outage. */
     private static final int CREDITS_PER_ROOM = 3;
@@ -38,7 +37,6 @@ final class GatewayWorker implements Worker {
     private static final int OFFERS_PER_CYCLE = 1024;
 
     private final NanoClock clock;
-    private final Network network;
     private final LentMemory memory;
     private final Connection connection;
     private final long timeoutNs;
@@ -82,9 +80,9 @@ final class GatewayWorker implements Worker {
 
     /** @param owners the threads of all of a client's gateway workers, none of which may wait for any */
     GatewayWorker(Host host, Cluster cluster, Key key, Kestrel.Options options, Set<Thread> owners) {
+        super("kestrel-client", host.networks().get());
         this.owners = owners;
         this.clock = host.clock();
-        this.network = host.networks().get();
         this.timeoutNs = options.timeoutNs();
 
         this.memory = new LentMemory(host.memory());
@@ -203,11 +201,6 @@ final class GatewayWorker implements Worker {
     }
 
     @Override
-    public String name() {
-        return "kestrel-client";
-    }
-
-    @Override
     public int doWork() {
         if (!hasOwner) {
             hasOwner = true;
@@ -231,11 +224,6 @@ final class GatewayWorker implements Worker {
         work += sendBacklogs(nowNs) + opener.takeRequests(nowNs) + takeArrivals(nowNs) + expire(delayed, nowNs);
         sizeRoom(nowNs);
         return work;
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override

@@ -53,7 +53,7 @@ final class Housekeeping extends TimedWorker {
             DiskWriter writer,
             PeerArchives peers,
             ArchiveServices archive) {
-        super(node.host().clock(), resources.network());
+        super("disk-housekeeping", node.host().clock(), resources.network());
         this.storage = storage;
         this.writer = writer;
         this.peers = peers;
@@ -85,17 +85,20 @@ final class Housekeeping extends TimedWorker {
         if (isFounding) {
             preallocator.prepareFirst();
         }
-        this.sparesHelper = new SparesHelper(resources, preallocator.helper());
-        this.scrubber = new Scrubber(node, network(), storage, writer, archive.digester, archive.rereads);
-        this.backfill = storage.store == null ? new Backfill(node, network(), storage, retention, peers) : null;
+        SegmentPreallocator helper = preallocator.helper();
+        this.sparesHelper = new TimedWorker("disk-spares", clock, resources.network()) {
+            @Override
+            public int doWork() {
+                dueNs = helper.prepare(writer.durable(), clock.nanoTime());
+                return 0;
+            }
+        };
+        resources.add(helper::close);
+        this.scrubber = new Scrubber(node, network, storage, writer, archive.digester, archive.rereads);
+        this.backfill = storage.store == null ? new Backfill(node, network, storage, retention, peers) : null;
         if (backfill != null) {
             resources.add(backfill::close);
         }
-    }
-
-    @Override
-    public String name() {
-        return "disk-housekeeping";
     }
 
     @Override
@@ -125,26 +128,5 @@ final class Housekeeping extends TimedWorker {
         delay.review(() -> archive.cold.secondSegmentStart(retention));
         grace.review();
         archive.start.onReview(retention.sizeLimitBytes(), retention.agedEnd());
-    }
-
-    private final class SparesHelper extends TimedWorker {
-        private final SegmentPreallocator helper;
-
-        SparesHelper(Resources resources, SegmentPreallocator helper) {
-            super(Housekeeping.this.clock, resources.network());
-            this.helper = helper;
-            resources.add(helper::close);
-        }
-
-        @Override
-        public String name() {
-            return "disk-spares";
-        }
-
-        @Override
-        public int doWork() {
-            dueNs = helper.prepare(writer.durable(), clock.nanoTime());
-            return 0;
-        }
     }
 }

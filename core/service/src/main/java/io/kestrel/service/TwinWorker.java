@@ -1,6 +1,7 @@
 package io.kestrel.service;
 
 import io.kestrel.client.Publisher;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
@@ -14,12 +15,11 @@ import org.agrona.LangUtil;
  * <p>An output is offered only if every earlier one has been compared by the copy, or has been offered too, in which case the leader compares it. So nothing
  * that follows a wrong output gets in, and a copy that replays the past asks nothing of the leader.
  */
-final class TwinWorker implements Worker, AutoCloseable {
+final class TwinWorker extends AbstractWorker implements AutoCloseable {
     final Twin twin;
     /** The same as {@link #twin}, unless the outputs go to another cluster. */
     final Twin timeRequester;
 
-    private final Network network;
     private final Network copyNetwork;
     private final AutoCloseable thread;
 
@@ -33,9 +33,9 @@ final class TwinWorker implements Worker, AutoCloseable {
     private volatile Throwable failure;
 
     TwinWorker(ServiceCopy.Setup setup, Network copyNetwork) {
+        super("twin-" + setup.client(), setup.inputs().host().networks().get());
         Host host = setup.inputs().host();
         this.copyNetwork = copyNetwork;
-        this.network = host.networks().get();
         try {
             this.twin = new Twin(setup.outputs(), network, setup.client(), copyNetwork::wake);
             this.timeRequester = setup.inputs().equals(setup.outputs())
@@ -92,16 +92,6 @@ final class TwinWorker implements Worker, AutoCloseable {
     @Override
     public void close() {
         CloseHelper.closeAll(thread, twin, timeRequester, network);
-    }
-
-    @Override
-    public String name() {
-        return "twin-" + twin.publisher.client();
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override

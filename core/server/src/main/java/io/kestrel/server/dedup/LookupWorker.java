@@ -9,9 +9,9 @@ import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.replay.ReadRequest;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.ExpiredEnd;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,7 +31,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>The oldest stride that is wanted is read first. Clients that retry long runs thus catch up with each other, and share one sweep.
  * So that nobody starves, some reads go to the keys in turn (round robin), each for its oldest search; at the peers, all do.
  */
-public final class LookupWorker implements Worker {
+public final class LookupWorker extends AbstractWorker {
     private static final long MIN_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
     /** A stride must be indexed while the term buffers hold it, so the stream may fill at most this part of them in a pause. */
@@ -57,7 +57,6 @@ public final class LookupWorker implements Worker {
 
     private final NodeContext node;
     private final Geometry geometry;
-    private final Network network;
     private final TermBuffers terms;
     private final ArchiveReader archive;
     private final NumberIndex index;
@@ -87,9 +86,9 @@ public final class LookupWorker implements Worker {
 
     public LookupWorker(
             NodeContext node, Network network, TermBuffers terms, ArchiveReader archive, PeerArchives archives) {
+        super("lookup", network);
         this.node = node;
         this.geometry = node.geometry();
-        this.network = network;
         this.terms = terms;
         this.archive = archive;
         this.index = new NumberIndex(geometry, node.host().memory());
@@ -126,16 +125,6 @@ public final class LookupWorker implements Worker {
     /** For any thread. */
     long busySinceNs() {
         return busySinceNs;
-    }
-
-    @Override
-    public String name() {
-        return "lookup";
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override

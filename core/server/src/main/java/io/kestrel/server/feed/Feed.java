@@ -18,6 +18,7 @@ import io.kestrel.server.runtime.OutdatedClients;
 import io.kestrel.server.runtime.ProvenCommit;
 import io.kestrel.server.runtime.SharedStream;
 import io.kestrel.server.runtime.VersionMismatchLog;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Acceptor;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
@@ -28,7 +29,6 @@ import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
-import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.ByeDecoder;
 import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.GroupHeardDecoder;
@@ -49,7 +49,7 @@ import org.agrona.concurrent.NanoClock;
  * A thread that serves the committed stream over UDP, on a node or a relay. Readers take turns, and each has only a
  * position, so a slow one costs no memory and holds nobody back. Repairs draw on a budget of their own.
  */
-public final class Feed implements Worker {
+public final class Feed extends AbstractWorker {
     /** A turn may draw several answers, so a feed that listened no more than it spoke would drop NAKs when busiest. */
     private static final int RECEIVES_PER_CYCLE = 8;
 
@@ -113,7 +113,6 @@ public final class Feed implements Worker {
     final NanoClock clock;
     private final NanoClock bootClock;
     private final long behindAfterNs;
-    private final Network network;
     private final Station station;
     private final ArchiveReader archive;
     private final Acceptor acceptor;
@@ -142,10 +141,10 @@ public final class Feed implements Worker {
             Station station,
             ArchiveReader archive,
             Counters counters) {
+        super("feed", network);
         this.clock = host.clock();
         this.bootClock = host.bootClock();
         this.behindAfterNs = settings.behindAfterNs();
-        this.network = network;
         this.socket = socket;
         this.station = station;
         this.archive = archive;
@@ -198,16 +197,6 @@ public final class Feed implements Worker {
         if (subscriberSessions.isPrompt()) {
             network.wake();
         }
-    }
-
-    @Override
-    public String name() {
-        return "feed";
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override

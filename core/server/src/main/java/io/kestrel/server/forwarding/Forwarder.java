@@ -4,6 +4,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.publish.NodeSession;
 import io.kestrel.log.Memory;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -12,7 +13,6 @@ import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.TunnelRegion;
 import io.kestrel.transport.Wire;
-import io.kestrel.transport.Worker;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * The thread of a relay that forwards its host's gateways. It takes the regions that they offer, and keeps a {@link LaneLink} with each
  * lane that one of them asks for. It holds nothing that matters: numbers, resending and acknowledgments stay between gateway and leader.
  */
-public final class Forwarder implements Worker, AutoCloseable {
+public final class Forwarder extends AbstractWorker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Forwarder.class);
 
     /** How often it beats, and looks for offers and failed links. */
@@ -46,7 +46,6 @@ public final class Forwarder implements Worker, AutoCloseable {
     private final Host host;
     private final Supplier<Cluster> cluster;
     private final Key key;
-    private final Network network;
     private final Socket socket;
     private final Wire wire;
     private final Memory.Inbox inbox;
@@ -66,6 +65,7 @@ public final class Forwarder implements Worker, AutoCloseable {
 
     /** Gateways find it by the relay's address. {@code cluster} gives the present members. */
     public Forwarder(Host host, Network network, Supplier<Cluster> cluster, Key key, long relayAddress) {
+        super("forwarder", network);
         if (key.grant().role() != Grant.Role.FORWARD
                 || key.clusterId() != cluster.get().id()) {
             throw new KestrelException(
@@ -74,7 +74,6 @@ public final class Forwarder implements Worker, AutoCloseable {
         this.host = host;
         this.cluster = cluster;
         this.key = key;
-        this.network = network;
         this.socket = network.open(0);
         this.wire = new Wire(host, cluster.get().settings().datagramBytes());
         this.windowBytes = cluster.get().settings().sessionWindowBytes();
@@ -86,16 +85,6 @@ public final class Forwarder implements Worker, AutoCloseable {
     /** For any thread: how many tunnels are open. A gateway's connection has one for each node. */
     public int tunnels() {
         return tunnels;
-    }
-
-    @Override
-    public String name() {
-        return "forwarder";
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override

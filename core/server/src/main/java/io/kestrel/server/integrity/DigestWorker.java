@@ -13,12 +13,12 @@ import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.Identity;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdServices;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
-import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.AccountEncoder;
 import io.kestrel.transport.wire.QueryDecoder;
 import io.kestrel.transport.wire.RangeQueryDecoder;
@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * The thread that seals segments, compares the result with the peers, and gives an {@link ArchiveStatus} to whoever has a key.
  * It has a port of its own, so none of this ever passes through a thread that messages wait for.
  */
-public final class DigestWorker implements Worker {
+public final class DigestWorker extends AbstractWorker {
     private static final Logger LOG = LoggerFactory.getLogger(DigestWorker.class);
     private static final int TICKS_BETWEEN_QUERIES = 3;
     private static final int DOUBTS_PER_ROUND = 8;
@@ -59,7 +59,6 @@ public final class DigestWorker implements Worker {
     }
 
     private final NodeContext node;
-    private final Network network;
     private final Parts parts;
     private final SegmentDigester digester;
     private final Socket socket;
@@ -84,8 +83,8 @@ public final class DigestWorker implements Worker {
     private boolean failing;
 
     public DigestWorker(NodeContext node, Network network, Parts parts) {
+        super("disk-notary", network);
         this.node = node;
-        this.network = network;
         this.parts = parts;
         this.digester = parts.digester;
         this.history = parts.storage.history().id();
@@ -98,11 +97,6 @@ public final class DigestWorker implements Worker {
         RangeHasher hasher = new RangeHasher(node, network, parts.storage, parts.writer::durable);
         this.prefixes = new PrefixCheck(hasher);
         this.ranges = new RangeResponder(node, parts.storage, hasher, prefixes);
-    }
-
-    @Override
-    public String name() {
-        return "disk-notary";
     }
 
     @Override
@@ -137,11 +131,6 @@ public final class DigestWorker implements Worker {
             statusClient.ask(aside, node.id(), parts.storage.replicatedState.streamId());
         }
         return advanced ? 1 : 0;
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override

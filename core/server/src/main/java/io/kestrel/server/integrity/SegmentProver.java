@@ -12,8 +12,8 @@ import io.kestrel.server.disk.ReadClass;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.StoredRanges;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * The thread that proves the {@link Unproven} segments which readers ask for. It hashes each whole, as fast as the disk allows, and
  * puts the digest to a {@link DigestVote}. Meanwhile readers are told to try another source. It also runs the {@link TailCheck}.
  */
-public final class SegmentProver implements Worker {
+public final class SegmentProver extends AbstractWorker {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long TAIL_LOOK_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
@@ -51,7 +51,6 @@ public final class SegmentProver implements Worker {
     }
 
     private final NodeContext node;
-    private final Network network;
     private final Segments segments;
     private final Unproven unproven;
     private final ReadGate gate;
@@ -76,8 +75,8 @@ public final class SegmentProver implements Worker {
             SegmentDigester digester,
             StoredRanges storedRanges,
             IntSupplier leader) {
+        super("disk-prover", network);
         this.node = node;
-        this.network = network;
         this.segments = storage.segments;
         this.unproven = segments.unproven();
         this.gate = storage.scheduler.gate(ReadClass.LOOKUP, network);
@@ -91,11 +90,6 @@ public final class SegmentProver implements Worker {
         this.terms = storage.terms;
         this.stride = node.host().memory().allocate(node.geometry().strideBytes());
         unproven.setProver(network::wake);
-    }
-
-    @Override
-    public String name() {
-        return "disk-prover";
     }
 
     @Override
@@ -113,11 +107,6 @@ public final class SegmentProver implements Worker {
         }
         boolean jobAdvanced = current != null && (current.goesByStride ? compareStride(nowNs) : hashStride(nowNs));
         return tailAdvanced || jobAdvanced ? 1 : 0;
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override

@@ -17,18 +17,18 @@ import io.kestrel.server.feed.RelayFeeds;
 import io.kestrel.server.freshness.CommitTimeCache;
 import io.kestrel.server.freshness.ReadLease;
 import io.kestrel.server.runtime.SharedStream;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.LongPath;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A relay's thread that fills its term buffers. It starts at a checkpoint, which tells it the revoked keys. */
-final class RelayReceiver implements Worker {
+final class RelayReceiver extends AbstractWorker {
     private static final Logger LOG = LoggerFactory.getLogger(RelayReceiver.class);
     private static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -42,7 +42,6 @@ final class RelayReceiver implements Worker {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final NanoClock clock;
-    private final Network network;
     private final Upstream upstream;
     private final TermBuffers terms;
     private final SharedIndex index;
@@ -81,11 +80,11 @@ final class RelayReceiver implements Worker {
             SharedIndex index,
             ReplicatedState replicatedState,
             RelayFeeds feeds) {
+        super("mirror", network);
         this.clock = host.clock();
         this.relays[0] = host.random().nextInt() | 1;
         feeds.group.path = relays;
         upstream.avoidRelay(relays[0]);
-        this.network = network;
         this.upstream = upstream;
         this.terms = terms;
         this.index = index;
@@ -104,16 +103,6 @@ final class RelayReceiver implements Worker {
     /** How much a relay asks for at a time from a source that is near. */
     static int windowBytes(Geometry geometry) {
         return Math.min(MAX_WINDOW_BYTES, geometry.segmentBytes() / 2);
-    }
-
-    @Override
-    public String name() {
-        return "mirror";
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.kestrel.log.Place;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.disk.DiskScheduler;
 import io.kestrel.server.disk.ReadClass;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
@@ -168,15 +169,13 @@ public final class ArchiveReader {
     private void wakeOne() {
         for (int i = 0; i < threads.size(); i++) {
             if (threads.get(i).isIdle.compareAndSet(true, false)) {
-                threads.get(i).network.wake();
+                threads.get(i).network().wake();
                 return;
             }
         }
     }
 
-    private final class ReaderThread implements Worker {
-        private final String name;
-        private final Network network;
+    private final class ReaderThread extends AbstractWorker {
         private final ReadContext context;
         private final AtomicBoolean isIdle = new AtomicBoolean();
 
@@ -184,8 +183,7 @@ public final class ArchiveReader {
         private long acquiredNs;
 
         ReaderThread(String name, Network network) {
-            this.name = name;
-            this.network = network;
+            super(name, network);
             StreamReader reader = new StreamReader(terms, strideSource, geometry, () -> held.beginStride());
             this.context = new ReadContext(reader, host.memory(), cold, false, ArchiveReader.this::expiredEnd);
         }
@@ -220,16 +218,6 @@ public final class ArchiveReader {
             if (!request.run(context)) {
                 cold.take(request);
             }
-        }
-
-        @Override
-        public String name() {
-            return name;
-        }
-
-        @Override
-        public Network network() {
-            return network;
         }
 
         @Override

@@ -5,9 +5,9 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * <p>A sweep only saves work. A reader without a seat replays by itself, and that is how it learns of expiry, damage or an accepted loss.
  * See journal/one-sweep.md.
  */
-public final class Sweeper implements Worker, AutoCloseable {
+public final class Sweeper extends AbstractWorker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
 
     /** One for a crowd, one for those that it laps, and one for a reader that is far from both. */
@@ -59,7 +59,6 @@ public final class Sweeper implements Worker, AutoCloseable {
     volatile long plannedNs;
 
     private final NanoClock clock;
-    private final Network network;
     private final TermBuffers terms;
     private final Counters counters;
     private final BiFunction<TermBuffers, Long, Sweep.Supply> supplies;
@@ -88,8 +87,8 @@ public final class Sweeper implements Worker, AutoCloseable {
             TermBuffers terms,
             Counters counters,
             BiFunction<TermBuffers, Long, Sweep.Supply> supplies) {
+        super("sweeper", network);
         this.clock = host.clock();
-        this.network = network;
         this.terms = terms;
         this.counters = counters;
         this.supplies = supplies;
@@ -100,16 +99,6 @@ public final class Sweeper implements Worker, AutoCloseable {
     /** For any thread. */
     Rider newRider(boolean isRelay) {
         return new Rider(this, isRelay);
-    }
-
-    @Override
-    public String name() {
-        return "sweeper";
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override

@@ -35,15 +35,10 @@ public final class CommitRecorder extends TimedWorker {
     private boolean isFailing;
 
     public CommitRecorder(NanoClock clock, Network network, NodeStorage storage, DiskWriter writer) {
-        super(clock, network);
+        super("disk-commit-record", clock, network);
         this.storage = storage;
         this.writer = writer;
         this.hasher = new LogHasher(storage.segments, storage.terms);
-    }
-
-    @Override
-    public String name() {
-        return "disk-commit-record";
     }
 
     @Override

@@ -22,8 +22,8 @@ import io.kestrel.server.runtime.SharedStream;
 import io.kestrel.server.status.AdminService;
 import io.kestrel.server.status.NodeStatus;
 import io.kestrel.server.status.StatusService;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -31,7 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * The duty cycle of the one thread that owns the log. In each cycle the {@link PeerDispatcher} reads what the other nodes have sent, and
  * the {@link RoleSwitch} runs the node as their leader or follower.
  */
-public final class ConsensusWorker implements Worker {
+public final class ConsensusWorker extends AbstractWorker {
     private static final long STATUS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** What the worker works with besides its socket. */
@@ -49,7 +49,6 @@ public final class ConsensusWorker implements Worker {
             ExpiryProposer expiry) {}
 
     private final NodeContext node;
-    private final Network network;
     private final Parts parts;
     private final Replica replica;
     private final SharedStream stream;
@@ -80,8 +79,8 @@ public final class ConsensusWorker implements Worker {
             NodeStorage storage,
             PeerArchives archives,
             StartMode mode) {
+        super("core", network);
         this.node = node;
-        this.network = network;
         this.parts = parts;
         this.replica = parts.replica;
         this.stream = storage.stream;
@@ -125,16 +124,6 @@ public final class ConsensusWorker implements Worker {
             // Not getAndUpdate: linking its lambda at the first notice would take longer than the election.
         } while (!deathNotices.compareAndSet(waiting, waiting | Membership.setOf(peer)));
         network.wake();
-    }
-
-    @Override
-    public String name() {
-        return "core";
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override

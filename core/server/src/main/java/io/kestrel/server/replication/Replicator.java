@@ -11,6 +11,7 @@ import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.JumboFrames;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.ReplayWindow;
@@ -18,7 +19,6 @@ import io.kestrel.transport.SendWindow;
 import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
-import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReplicateEncoder;
 import io.kestrel.transport.wire.WantDecoder;
@@ -31,7 +31,7 @@ import org.agrona.DirectBuffer;
  * on which that follower says what it has and lacks; what the follower has synced goes to the consensus thread. While that
  * other node leads instead, this thread runs the {@link SecondReceiver}.
  */
-public final class Replicator implements Worker, SendWindow.Source {
+public final class Replicator extends AbstractWorker implements SendWindow.Source {
     private static final int BURST_DATAGRAMS = 44;
     private static final int BURST_BYTES = 62_000;
     /** Under load the next data brings the commit position soon enough, and costs nothing. */
@@ -69,7 +69,6 @@ public final class Replicator implements Worker, SendWindow.Source {
 
     private final NodeStorage storage;
     private final TermBuffers terms;
-    private final Network network;
     private final Socket socket;
     private final Wire wire;
     private final PeerChallenges challenges;
@@ -116,12 +115,12 @@ public final class Replicator implements Worker, SendWindow.Source {
     private int prefetched;
 
     public Replicator(NodeContext node, int follower, NodeStorage storage, PeerChallenges challenges, Network network) {
+        super("replicator-" + follower, network);
         this.node = node;
         this.follower = follower;
 
         this.storage = storage;
         this.terms = storage.terms;
-        this.network = network;
         PaddedLong canSend = new PaddedLong(0);
         this.hasRoomToSend = canSend;
         this.progressSignal = () -> {
@@ -150,16 +149,6 @@ public final class Replicator implements Worker, SendWindow.Source {
     /** The slot of the other node. */
     int peer() {
         return follower;
-    }
-
-    @Override
-    public String name() {
-        return "replicator-" + follower;
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override

@@ -1,26 +1,19 @@
 package io.kestrel.server.runtime;
 
+import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import org.agrona.concurrent.NanoClock;
 
 /** A worker for which no message waits, and which sleeps until its next task is due. */
-public abstract class TimedWorker implements Worker {
+public abstract class TimedWorker extends AbstractWorker {
     protected final NanoClock clock;
 
     /** Each cycle sets this to the time of the next. */
     protected long dueNs = Long.MIN_VALUE;
 
-    private final Network network;
-
-    protected TimedWorker(NanoClock clock, Network network) {
+    protected TimedWorker(String name, NanoClock clock, Network network) {
+        super(name, network);
         this.clock = clock;
-        this.network = network;
-    }
-
-    @Override
-    public Network network() {
-        return network;
     }
 
     @Override
