@@ -10,7 +10,7 @@ It was nearly all reading: no real cluster ran, and the tables say where a test 
 | With host names in the cluster file, every node and relay stopped. A feed was looked up by its socket's resolved address, in a list of named ones. | Reading. An older line made the same look-up, and survived only because a shift by -1 throws nothing. | Fixed in 84319728. No release had it. |
 | A copy of a service could publish the output of a lost input. | Reading, then a simulated test | Fixed: [wrong-960](bugs/wrong-960-an-output-of-a-lost-input.md) |
 | The numbering of outputs after `keepOutputsOfLostInputs` had been fixed without a test. | `TwinAfterLossTest` now has one. With the twin made to skip through its run, it ends in a divergence. | The fix is right. |
-| If an output of a lost input gets in while a copy's own is on its way under that number, the copy publishes no more. | A simulated trial, also on fed69beb. No wrong output got in. | Left. It takes a copy from before the loss that still publishes after the operator has reconciled, so stop those first. |
+| If an output of a lost input gets in while a copy's own is on its way under that number, the copy publishes no more. | A simulated trial, also on fed69beb. No wrong output got in. | Left. It takes a copy from before the loss that still publishes after the operator has reconciled, so stop those first. It later proved to be [wrong-982](bugs/wrong-982-a-kept-output-took-a-number-in-flight.md), and is fixed. |
 | A flood of a lane's socket delays a true `silent` by up to 32 timeouts, which only an internal page said. | Reading | The manual says so. |
 
 ## Suspicions that came to nothing

@@ -551,3 +551,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-933: a node's grace hid the stream's start](hang-933-a-grace-hid-the-start.md)
 - [wrong-934: three notices of falling behind that no question's delay explained](wrong-934-early-notices.md)
 - [wrong-960: a copy published the output of a lost input](wrong-960-an-output-of-a-lost-input.md)
+- [wrong-982: a kept output took the number of an output on its way](wrong-982-a-kept-output-took-a-number-in-flight.md)

@@ -15,6 +15,9 @@ final class CopyPublisher implements AutoCloseable {
     private final CatchUpGate timerGate = new CatchUpGate(Timers.NONE);
     private final OverdueTimer timer;
 
+    /** As {@link OutputMatcher#kept}, when the worker was last given outputs; negative before that. */
+    private long keptAtOffer = -1;
+
     private long matchedBefore;
     private boolean waitsOnlyForTime;
 
@@ -45,7 +48,17 @@ final class CopyPublisher implements AutoCloseable {
         boolean maySend = hasCaughtUp()
                 && !worker.twin.hasOpenedAfterLossUnknownTo(outputs)
                 && !(isOneStream && worker.twin.hasOpenedAfterLossUnknownTo(inputs));
-        return maySend && worker.offer(matcher, end) ? 1 : 0;
+        boolean hasOffered = maySend && worker.offer(matcher, end);
+        keptAtOffer = hasOffered ? matcher.kept : keptAtOffer;
+        return hasOffered ? 1 : 0;
+    }
+
+    /**
+     * Whether an output of a lost input has taken a number since outputs were offered. This must then be replaced before it is polled: the twin would
+     * take that number for confirmed, drop its own output uncompared, and let the next get in under a wrong number.
+     */
+    boolean isMisnumbered() {
+        return keptAtOffer >= 0 && keptAtOffer != matcher.kept;
     }
 
     /** Whether the copy has agreed with every output that the stream had when its twin opened. Only then are its outputs' numbers certain. */

@@ -21,7 +21,10 @@ public final class EarlyOutputs {
     private final Origin origin;
     private long entry;
     private long nextEntry;
+    /** Counts only this copy's outputs, and those before its snapshot. */
     private long number = -1;
+
+    private long kept;
 
     EarlyOutputs(OutputQueue queue, Origin origin) {
         this.queue = queue;
@@ -45,7 +48,7 @@ public final class EarlyOutputs {
 
     /** The sequence number that it will have in the stream. */
     public long number() {
-        return number;
+        return number + kept;
     }
 
     public long topic() {
@@ -65,10 +68,15 @@ public final class EarlyOutputs {
         return queue.length(entry);
     }
 
-    /** Passes over that many of the service's first outputs, which have left the queue, and returns whether any is left. */
-    boolean skipThrough(long removed) {
-        if (number < removed) {
-            number = removed;
+    /**
+     * Passes over that many of the service's first outputs, which are not in the queue, and returns whether any is left.
+     *
+     * @param keptOfThose as {@link OutputMatcher#kept}
+     */
+    boolean skipThrough(long removed, long keptOfThose) {
+        kept = keptOfThose;
+        if (number() < removed) {
+            number = removed - kept;
             nextEntry = queue.head();
         }
         return nextEntry < queue.tail();

@@ -55,7 +55,7 @@ public final class OfflineCopy implements Subscriber.Handler {
         } catch (InputDispatcher.Pause _) {
             dispatcher.throwIfFailed();
         }
-        if (outputs.skipThrough(removed)) {
+        if (outputs.skipThrough(removed, 0)) {
             handler.accept(outputs);
         }
         for (; !queue.isEmpty(); removed++) {

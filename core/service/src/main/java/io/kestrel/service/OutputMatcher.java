@@ -15,6 +15,9 @@ final class OutputMatcher implements Subscriber.Handler {
     /** As {@link ServiceCopy#keepOutputsOfLostInputs}; 0 for no loss. */
     long acceptedHistoryStart;
 
+    /** How many of the matched outputs answer lost inputs. Each raises the number of every output in {@link #computed}. */
+    long kept;
+
     private final int client;
     private long matched;
     private long lastObserved;
@@ -79,6 +82,7 @@ final class OutputMatcher implements Subscriber.Handler {
                 }
                 requireAcceptedLoss(
                         input, computed.isEmpty() ? handledEnd : computed.position(computed.head()), historyStart);
+                kept++;
             }
             observed.removeFirst();
         }

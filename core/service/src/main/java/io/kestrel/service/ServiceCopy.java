@@ -121,7 +121,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
                 this::handOver);
         if (!setup.inputs.key.grant().mayReadEverything()) {
             throw new KestrelException(
-                    "A service's key must read the whole stream; make one with `kestrel key add --role publish-subscribe --client ID --read all --write all`.");
+                    "A service's key must read the whole stream; " + adviceOnKey(setup.client) + ".");
         }
         this.start = load();
         this.startBookmark = loadBookmark();
@@ -143,8 +143,13 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         }
     }
 
-    /** Any thread: from now on the copy publishes too. */
+    /** Any thread: from now on the copy publishes too. It throws, and the copy goes on comparing, unless its keys allow that. */
     public void promote() {
+        if (!setup.inputs.key.grant().mayPublishAs(setup.client)
+                || !setup.outputs.key.grant().mayPublishAs(setup.client)) {
+            throw Twin.cannotPublish(
+                    setup.client, "a key of its own may not use that client ID; " + adviceOnKey(setup.client));
+        }
         isPromoted = true;
     }
 
@@ -272,6 +277,11 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         return startBookmark;
     }
 
+    private static String adviceOnKey(int client) {
+        return "make one with `kestrel key add --role publish-subscribe --client " + client
+                + " --read all --write all`";
+    }
+
     private boolean wantsInputs() {
         return draft == null && restUntilNs == Long.MIN_VALUE && dispatcher.wantsInputs();
     }
@@ -308,7 +318,8 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         if (precedesLoss) {
             throw Twin.cannotPublish(setup.client, Failure.LOST);
         }
-        if (publisher == null) {
+        if (publisher == null || publisher.isMisnumbered()) {
+            CloseHelper.close(publisher);
             publisher = new CopyPublisher(setup, network, matcher, dispatcher);
         }
         handOver();
@@ -328,7 +339,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
                     matcher.computed,
                     new EarlyOutputs.Origin(setup.client, outputs.historyStart(), inputs.historyStart()));
         }
-        if (early != null && early.skipThrough(matcher.matched())) {
+        if (early != null && early.skipThrough(matcher.matched(), matcher.kept)) {
             earlyHandler.accept(early);
         }
     }

@@ -132,7 +132,7 @@ public final class ServiceRunner implements AutoCloseable {
          * Loads the newest snapshot, and starts. After a restore, that is the newest that the restored streams reach.
          *
          * @param services must return a new instance each time, which shares no state with another
-         * @throws KestrelException if the inputs' cluster does not answer within 5 s, or either cluster no longer has what follows the snapshot, or rejects its key
+         * @throws KestrelException if the inputs' cluster does not answer within 5 s, or either cluster no longer has what follows the snapshot, or rejects its key, or if the key may not publish
          */
         public ServiceRunner start(Supplier<? extends Service> services) {
             AlertQueue queue = new AlertQueue(alerts);

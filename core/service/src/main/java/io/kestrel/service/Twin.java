@@ -130,7 +130,7 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         return cannotPublish(client, reason);
     }
 
-    private static KestrelException cannotPublish(int client, String reason) {
+    static KestrelException cannotPublish(int client, String reason) {
         return new KestrelException("Service " + client + " cannot publish: " + reason + ".");
     }
 }

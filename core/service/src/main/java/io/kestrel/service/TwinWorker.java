@@ -110,7 +110,7 @@ final class TwinWorker extends AbstractWorker implements AutoCloseable {
         return Math.min(twin.patienceNs(), timeRequester.patienceNs());
     }
 
-    /** A run that the stream has overtaken is given back, not skipped through: an output of a lost input takes a number, and none from the run. */
+    /** A run that the stream has overtaken is given back, as only the copy knows which of its outputs the stream lacks. */
     private int offerRun(Publisher publisher, long compared) {
         int count = 0;
         for (; !run.isEmpty() && nextSeq > Math.max(compared, publisher.lastSequenced()); count++) {

@@ -26,6 +26,8 @@ import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy's two threads learn of an accepted loss, and of its outputs, at different times. The test itself polls the copy. */
 class TwinAfterLossTest {
@@ -73,7 +75,7 @@ class TwinAfterLossTest {
         pollForASecond();
 
         answerLostInputFromAnotherCopy();
-        pollForASecond();
+        disaster.await("the copy has read it", () -> copy.doWork() >= 0 && copy.matchedOutputs() > 0);
         assertThat(copy.matchedOutputs()).isOne();
         program.tasks().forEach(twin -> twin.endHoldAfter(0));
         pollForASecond();
@@ -81,6 +83,50 @@ class TwinAfterLossTest {
 
         assertThat(answeredInputs)
                 .containsExactly(LOST_INPUT, orders.acknowledged.firstKey(), orders.acknowledged.lastKey());
+    }
+
+    /** After many later orders the kept output has left the leader's memory, so comparing with it takes a look-up. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void copyGoesOnAfterAKeptOutputTakesTheNumberOfOneOnItsWay(int laterOrders) {
+        disaster.stopRelayThatWouldRevealARollback();
+        restoreFrom(disaster.sites.getLast().backUp());
+        startCopy();
+        List<Long> earlyNumbers = new ArrayList<>();
+        copy.handOutputsTo(early -> {
+            while (early.next()) {
+                earlyNumbers.add(early.number());
+            }
+        });
+        blockPublishing(true);
+        Disaster.Writer orders = disaster.writer(1).publish(2);
+        pollForASecond();
+
+        answerLostInputFromAnotherCopy();
+        pollForASecond();
+        assertThat(copy.matchedOutputs()).isOne();
+        orders.publish(laterOrders);
+        pollForASecond();
+        blockPublishing(false);
+        pollForASecond();
+        pollForASecond();
+        readOutputs();
+
+        assertThat(answeredInputs.removeFirst()).isEqualTo(LOST_INPUT);
+        assertThat(answeredInputs).hasSize(2 + laterOrders).containsExactlyElementsOf(orders.acknowledged.keySet());
+        assertThat(earlyNumbers).hasSize(2 + laterOrders).startsWith(1L, 2L, 4L).endsWith(3L + laterOrders);
+    }
+
+    @Test
+    void copyWhoseKeyCannotPublishComparesButIsNotPromoted() {
+        ServiceCopy.Access access =
+                new ServiceCopy.Access(program.host(), disaster.cluster, disaster.key(Grant.Role.SUBSCRIBE, SERVICE));
+        copy = new ServiceCopy(new ServiceCopy.Setup(access, access, SERVICE, 0, folder), service, _ -> {});
+
+        assertThatThrownBy(copy::promote).hasMessageContainingAll("Service 900 cannot publish", "--client 900");
+        disaster.writer(1).publish(1);
+        pollForASecond();
+        assertThat(service.handled).isOne();
     }
 
     private void startCopy() {
