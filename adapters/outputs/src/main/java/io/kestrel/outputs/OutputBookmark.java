@@ -3,6 +3,7 @@ package io.kestrel.outputs;
 import io.kestrel.client.KestrelException;
 import io.kestrel.service.EarlyOutputs;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -16,7 +17,7 @@ import java.util.stream.LongStream;
  */
 public record OutputBookmark(
         EarlyOutputs.Origin origin, long number, long logged, long streamId, long loggedPosition, long checksum) {
-    private static final int FIELDS = 8;
+    private static final int DECIMAL_FIELDS = 7;
 
     public OutputBookmark {
         if (logged < 1 || number < logged || loggedPosition < 0) {
@@ -26,21 +27,24 @@ public record OutputBookmark(
 
     /** @throws KestrelException unless {@link #toString} gave that text, apart from white space around it */
     public static OutputBookmark parse(String text) {
+        String[] fields = text.strip().split(":", -1);
         try {
-            long[] fields = Arrays.stream(text.strip().split(":", -1))
+            if (fields.length != DECIMAL_FIELDS + 1 || fields[DECIMAL_FIELDS].length() != 2 * Long.BYTES) {
+                throw new IllegalArgumentException("It has too few or too many fields or digits.");
+            }
+            long[] numbers = Arrays.stream(fields, 0, DECIMAL_FIELDS)
                     .mapToLong(Long::parseLong)
                     .toArray();
-            if (fields.length != FIELDS) {
-                throw new IllegalArgumentException("It has " + fields.length + " fields.");
-            }
-            EarlyOutputs.Origin origin = new EarlyOutputs.Origin(Math.toIntExact(fields[0]), fields[1], fields[2]);
-            return new OutputBookmark(origin, fields[3], fields[4], fields[5], fields[6], fields[7]);
+            EarlyOutputs.Origin origin = new EarlyOutputs.Origin(Math.toIntExact(numbers[0]), numbers[1], numbers[2]);
+            long checksum = HexFormat.fromHexDigitsToLong(fields[DECIMAL_FIELDS]);
+            return new OutputBookmark(origin, numbers[3], numbers[4], numbers[5], numbers[6], checksum);
         } catch (IllegalArgumentException | ArithmeticException e) {
             throw new KestrelException(
                     "'" + text + "' is not a bookmark of outputs; give one whole, as it was saved.", e);
         }
     }
 
+    /** The last field has a fixed width, so that a text that is cut short is no bookmark. */
     @Override
     public String toString() {
         return LongStream.of(
@@ -50,9 +54,8 @@ public record OutputBookmark(
                         number,
                         logged,
                         streamId,
-                        loggedPosition,
-                        checksum)
+                        loggedPosition)
                 .mapToObj(Long::toString)
-                .collect(Collectors.joining(":"));
+                .collect(Collectors.joining(":", "", ":" + HexFormat.of().toHexDigits(checksum)));
     }
 }

@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Message;
@@ -297,6 +298,19 @@ class EarlyOutputTest {
         rig.await("all are logged", () -> second.reader.lastLogged() == 16 && logged.size() == 16);
 
         assertThat(taken).isEqualTo(logged);
+    }
+
+    @Test
+    void bookmarkThatIsCutShortAnywhereIsRefused() {
+        startCluster();
+        new Gateway(rig.outside).startCopy(new Counting(), true);
+        publishFive();
+
+        for (int length = 0; length < saved.length(); length++) {
+            String cut = saved.substring(0, length);
+            assertThatThrownBy(() -> OutputBookmark.parse(cut), cut).hasMessageContaining("give one whole");
+        }
+        assertThat(OutputBookmark.parse(saved + "\n")).hasToString(saved);
     }
 
     @Test
