@@ -22,6 +22,9 @@ final class Run<S extends Service> {
     final S service;
     final OfflineCopy copy;
 
+    /** How much of the snapshot that this started from was not read. */
+    int unreadBytes;
+
     private final Filter filter;
     private final List<Emitted> outputs = new ArrayList<>();
 
@@ -49,7 +52,9 @@ final class Run<S extends Service> {
     void loadSnapshotOf(Run<S> other) throws IOException {
         ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
         other.copy.save(new DataOutputStream(snapshot));
-        copy.load(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())), other.service.version());
+        ByteArrayInputStream saved = new ByteArrayInputStream(snapshot.toByteArray());
+        copy.load(new DataInputStream(saved), other.service.version());
+        unreadBytes = saved.available();
     }
 
     private void collect(EarlyOutputs early) {

@@ -135,7 +135,7 @@ public final class ServiceTester<S extends Service> {
      * Gives all the inputs so far to a new instance, as a standby would get them. It then does so again, but replaces the instance by one from its
      * snapshot before each input, or 1,000 times in a longer test. State that never reaches an output is not checked.
      *
-     * @throws AssertionError naming the first input whose outputs differ
+     * @throws AssertionError naming the first input whose outputs differ, or else before which {@code load} read less than {@code save} wrote
      */
     public void checkReplay() {
         replay(Integer.MAX_VALUE, "A replay", "the service must use nothing but its handlers' arguments");
@@ -147,6 +147,7 @@ public final class ServiceTester<S extends Service> {
 
     private void replay(int inputsPerSnapshot, String what, String remedy) {
         Run<S> replay = newRun(run);
+        String unread = null;
         for (int i = 0; i < steps.size(); i++) {
             Step step = steps.get(i);
             String where = " at input " + (i + 1) + ", " + describe(step.input) + "; " + remedy + ".";
@@ -160,6 +161,13 @@ public final class ServiceTester<S extends Service> {
             if (!outputs.equals(step.outputs)) {
                 throw new AssertionError(what + " gives " + outputs + " instead of " + step.outputs + where);
             }
+            if (unread == null && replay.unreadBytes > 0) {
+                unread = what + " leaves " + replay.unreadBytes + " bytes unread by load" + where;
+            }
+        }
+        // An output that differs says more, so this comes last.
+        if (unread != null) {
+            throw new AssertionError(unread);
         }
     }
 

@@ -140,6 +140,24 @@ class ServiceTesterTest {
     }
 
     @Test
+    void replayFindsALoadThatReadsTooLittleThoughNoOutputShowsIt() {
+        ServiceTester<Counting> hasty = new ServiceTester<>(
+                () -> new Counting() {
+                    @Override
+                    public void save(DataOutputStream out) throws IOException {
+                        super.save(out);
+                        out.writeInt(7);
+                    }
+                },
+                SERVICE);
+        hasty.send(7, "one");
+
+        assertThatThrownBy(hasty::checkReplay)
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("leaves 4 bytes unread");
+    }
+
+    @Test
     void handlerThatThrowsStopsTheServiceAsItStopsACopy() {
         assertThatThrownBy(() -> tester.send(7, "throw")).hasMessage("a bug");
         assertThatThrownBy(() -> tester.send(7, "next")).hasMessage("a bug");
