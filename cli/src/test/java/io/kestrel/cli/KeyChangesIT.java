@@ -375,21 +375,25 @@ class KeyChangesIT {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             Path key = add(cluster, "auditor", "subscribe");
             startAndSwitch(cluster);
-            Run _ = cluster.run("sub", "--via=shm", "--key", key);
-            Operator operator = new Operator(ClusterFile.read(cluster.file), cluster.key());
-            for (boolean hasSession : List.of(true, false)) {
-                Run.until(
-                        "the session in which it fetches a pass comes and goes",
-                        () -> hasSession
-                                == operator.takeStock(Duration.ofSeconds(10)).outdatedClients().stream()
-                                        .anyMatch(client -> client.keyId()
-                                                == KeyFile.read(key).grant().keyId()));
-            }
+            readOnlySharedMemory(cluster, key);
 
             assertThat(cluster.run("key", "rotate").succeeds().stdout())
                     .contains("auditor")
                     .doesNotContain("version 7");
             cluster.run("key", "rotate", "finish").failsWith(1, "old keys");
+        }
+    }
+
+    @Test
+    void switchListsAnOldKeyThatOnlyReadsSharedMemory() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path key = add(cluster, "auditor", "subscribe");
+            cluster.run("key", "rotate", "start").succeeds();
+            restart(cluster, 0, 1, 2);
+            readOnlySharedMemory(cluster, key);
+
+            assertThat(cluster.run("key", "rotate", "switch").succeeds().stdout())
+                    .contains("auditor");
         }
     }
 
@@ -526,6 +530,19 @@ class KeyChangesIT {
                 .succeeds();
         cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
         restart(cluster, 0, 1, 2);
+    }
+
+    private static void readOnlySharedMemory(ProcessCluster cluster, Path key) {
+        Run _ = cluster.run("sub", "--via=shm", "--key", key);
+        Operator operator = new Operator(ClusterFile.read(cluster.file), cluster.key());
+        for (boolean hasSession : List.of(true, false)) {
+            Run.until(
+                    "the session in which it fetches a pass comes and goes",
+                    () -> hasSession
+                            == operator.takeStock(Duration.ofSeconds(10)).outdatedClients().stream()
+                                    .anyMatch(client -> client.keyId()
+                                            == KeyFile.read(key).grant().keyId()));
+        }
     }
 
     static void startAndSwitch(ProcessCluster cluster) {

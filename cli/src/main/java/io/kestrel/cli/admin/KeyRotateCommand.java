@@ -88,7 +88,8 @@ final class KeyRotateCommand implements Runnable {
         AdminClient answers = operator.takeStock(timeout);
         retireOldKeys(key, operator, stragglers(answers, key.roots()));
         Roots next = step == null ? key.roots() : after(key.roots());
-        List<OutdatedClient> ofMemory = key.roots().previous() == null ? List.of() : oldReadersOfMemory(key, operator);
+        boolean hasOldKeys = key.roots().previous() != null || next.previous() != null;
+        List<OutdatedClient> ofMemory = hasOldKeys ? oldReadersOfMemory(key, operator) : List.of();
         if (!next.equals(key.roots())) {
             requireReached(stragglers(answers, key.roots()).with(ofMemory));
             KeyFile.write(
