@@ -74,6 +74,8 @@ Steps that no main task needed went to `docs/internals`, which took the manual f
 
 ## Seen, and left
 
+All of these were [mended later](the-venues-loose-ends.md).
+
 - With only nodes of 0.2.0, a feed's login is rejected with "No node or relay found the feed's place", which does not name the cause.
 - Once, straight after a rolling restart, `key rotate` left out two running readers of shared memory, which it listed two minutes later. That was not traced.
 - `OutputBookmark.parse` takes a bookmark whose last digit is cut off. A resume from one was not tried.

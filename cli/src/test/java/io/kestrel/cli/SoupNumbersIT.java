@@ -97,17 +97,22 @@ class SoupNumbersIT {
     }
 
     private Socket logInAtOne() throws IOException {
+        return logInAtOne(port + 1, USER, password, "");
+    }
+
+    /** Nassau's client drops Debug packets. */
+    static Socket logInAtOne(int soupPort, String user, String password, String session) throws IOException {
         Socket socket = new Socket();
         socket.setReceiveBufferSize(16 << 10);
         socket.setSoTimeout((int) Run.PATIENCE.toMillis());
-        socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1));
+        socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), soupPort));
         socket.getOutputStream()
-                .write(String.format(Locale.ROOT, "\0%cL%-6s%-10s%10s%20d", 47, USER, password, "", 1)
+                .write(String.format(Locale.ROOT, "\0%cL%-6s%-10s%10s%20d", 47, user, password, session, 1)
                         .getBytes(StandardCharsets.US_ASCII));
         return socket;
     }
 
-    private static String firstDebugPacket(Socket socket) throws IOException {
+    static String firstDebugPacket(Socket socket) throws IOException {
         String packet;
         do {
             packet = nextPacket(socket);

@@ -67,6 +67,7 @@ final class LocatedSubscriber implements AutoCloseable {
                         .map(LocatedSubscriber::turnedAway)
                         .orElseGet(() -> new KestrelException(subscriber
                                 .versionMismatch()
+                                .or(subscriber::whyUnsupplied)
                                 .orElse("No node or relay found the feed's place; check `kestrel status`.")));
             }
             network.await(subscriber.patienceNs());

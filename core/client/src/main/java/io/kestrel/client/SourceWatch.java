@@ -5,9 +5,6 @@ import java.io.UncheckedIOException;
 
 /** Tells a {@link Subscriber}'s handler when it has no current source that supplies its place, as that would otherwise look like a quiet stream. */
 final class SourceWatch implements AutoCloseable {
-    static final String UNSUPPLIED = "The nodes that answer cannot supply this part of the stream, which may be only on"
-            + " a member that is down, or in a cold store that is out of reach; check `kestrel status`.";
-
     /** No source is asked between two polls, so a gap between them counts for at most this part of the limit. */
     private static final int STEPS_PER_LIMIT = 4;
 
@@ -58,7 +55,12 @@ final class SourceWatch implements AutoCloseable {
         boolean hasAdvanced = cursor.offset() != offset && cursor.offset() > repeatedEnd;
         boolean isServed =
                 hasAdvanced || (sources.isCurrent(nowNs) && !sources.isUnsupplied() && !sources.isOwedBytes());
-        waitedNs = isServed ? 0 : waitedNs + Math.min(nowNs - lookedNs, limitNs / STEPS_PER_LIMIT);
+        // The wait for the verdict on an expiry is no outage.
+        boolean awaitsVerdict = !isServed
+                && sources.isUnsupplied()
+                && sources.upstream().diagnosis().seemsExpired();
+        long stepNs = awaitsVerdict ? 0 : Math.min(nowNs - lookedNs, limitNs / STEPS_PER_LIMIT);
+        waitedNs = isServed ? 0 : waitedNs + stepNs;
         offset = cursor.offset();
         lookedNs = nowNs;
         if (lacksSource && isServed) {

@@ -336,7 +336,9 @@ public final class Subscriber implements AutoCloseable {
 
     /** A sentence for an error message, if nodes answer, and none of them can supply its place. */
     public Optional<String> whyUnsupplied() {
-        return Optional.of(SourceWatch.UNSUPPLIED).filter(_ -> sources.isUnsupplied());
+        return sources.isUnsupplied()
+                ? Optional.of(sources.upstream().diagnosis().whyUnsupplied())
+                : Optional.empty();
     }
 
     /** Whether a node or relay is serving it, however quiet the stream. If none is, {@link #rejection} may say why. */

@@ -56,11 +56,7 @@ public final class StartLocator implements AutoCloseable {
         if (statusClient != null) {
             statusClient.poll();
         }
-        if (upstream.diagnosis().areAllTooOldToSeek()) {
-            throw new KestrelException(
-                    "Every node or relay that this subscriber may use runs a release before 0.3.0,"
-                            + " which cannot look for a client's number; use an upgraded one, or start at a position or a time.");
-        }
+        upstream.diagnosis().requireNodeThatCanSeek();
         Place place = upstream.place();
         if (place == null || seekDueNs != ASKED) {
             return null;
