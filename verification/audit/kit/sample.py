@@ -17,7 +17,7 @@ def sample():
     observations.update(of_members_filters_and_services())
     observations.update(of_backups(), **of_rolling_changes_and_forwarding(), **of_the_peak())
     observations.update(of_stores_sites_and_departures(), **of_adapters(), **of_old_numbers())
-    return Record(files(), {name: [value] for name, value in observations.items()})
+    return Record(files(), {**{name: [value] for name, value in observations.items()}, **of_holders()})
 
 
 def files():
@@ -404,4 +404,29 @@ def of_overload():
             "seconds": runaways + seconds(11, 200, 20, lambda _: 20),
         },
         "crowded links": {"phases": phases, "seconds": seconds(1, 1000, 750, lambda _: 750)},
+    }
+
+
+def of_holders() -> dict[str, list[Any]]:
+    """A gateway publishes and is resumed; then it is not resumed again, and gets nothing in. Another one dies."""
+    uses: list[dict[str, Any]] = [
+        {"verb": "open", "name": "a", "history": 0, "generation": 1, "last": 0},
+        {"verb": "publish", "name": "a", "digest": "1", "outcome": "sequenced", "seq": 1, "position": 64},
+        {"verb": "resume", "name": "b", "source": "a", "history": 0, "generation": 2, "last": 1},
+        {"verb": "resume", "name": "c", "source": "a", "error": "NotResumedException"},
+        {"verb": "publish", "name": "a", "digest": "2", "outcome": "unknown", "ended by": "FENCED"},
+    ]
+    lines = [
+        {"position": 64, "time": START * 10**9, "client": 1, "seq": 1, "digest": "1"},
+        {"position": 128, "time": (START + 3) * 10**9, "client": 11, "event": "silent"},
+    ]
+    return {
+        "use of an ID": [
+            {"client": 1, "route": "direct", "began": START + at, "ended": START + at, **use}
+            for at, use in enumerate(uses)
+        ],
+        "freed ID": [{"client": 10, "asked": {"generation": 0}, "may recount": False}],
+        "followed": [{"lines": lines}],
+        "idle gateway": [{"client": 12, "until": START + SECONDS}],
+        "dead gateway": [{"client": 11, "killed": START, "awaited until": START + 4}],
     }

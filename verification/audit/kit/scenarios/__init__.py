@@ -44,5 +44,6 @@ from kit.scenarios import (
     release,
     stores,
     old_numbers,
+    holders,
     peak,
 )  # noqa: E402 (they register themselves)
