@@ -1,12 +1,12 @@
 # other-930: an upgraded node serves what the earlier release had expired
 
-**Found by** [an independent check](../check-of-encryption-and-expiry.md#expired-messages-came-back-in-the-middle-of-an-upgrade), whose fix left this part. It is open.
+**Found by** [an independent check](../check-of-encryption-and-expiry.md#expired-messages-came-back-in-the-middle-of-an-upgrade), whose fix left this part.
 
-**How it shows.** Release 0.2.0 expires messages by hand while a node is down, and that node returns as 0.3.0. It serves those messages, with the right bytes at the right positions, until an upgraded leader or an upgraded majority has the order.
+**How it showed.** Release 0.2.0 expires messages by hand while a node is down, and that node returns as 0.3.0. It served those messages, with the right bytes at the right positions, until an upgraded leader or an upgraded majority had the order.
 
 **Cause.** The earlier release keeps an order in a small file, and passes it on in each node's status. It is in no log, and an upgraded node [deletes only by its own log](../expiry-in-the-log.md).
 
-**Options.** None was built.
+**Options.** We first built none of these.
 
 | | why not |
 |---|---|
@@ -15,6 +15,23 @@
 | Delete nothing, but tell readers that the messages have expired | A fork's word would then make a true node give a wrong answer, which is worse than an old right one. Every way of reading would need the check, for one upgrade. |
 | Refuse to start until the older peers' orders are known | The node cannot check what they say, and would wait for nodes that are down. |
 
-No rule can cover the case in which one follower is the only witness: a fork's node could say exactly the same. The runbook's first step of an upgrade, that every node is back, avoids all of it.
+We concluded that no rule can cover the case in which one follower is the only witness, as a fork's node could say exactly the same. That was wrong: it assumed that a node must either serve the messages or call them expired.
 
-**Test.** `LoggedExpiryTest.upgradedLeaderThatMissedAnEarlierReleasesOrderServesNothingOfItWhileOneNodeIsDown` is expected to fail. Its first form passed, since a reader from the start found the node that had the order. It now asks every node for position 0.
+**Fix.** The node *withholds* them. It answers that it cannot tell, as for a disk that it cannot read, and the reader tries another node. That is no wrong answer whoever spoke, and it deletes nothing.
+The check is in `ArchiveReader`, through which every replay from a disk or a store goes, so "every way of reading" was two places. Voters still copy those bytes from each other, or a new disk could not catch up.
+
+What 0.2.0 did is the yardstick. Its returning node served the messages until it heard a peer whose seal matched, then recorded the order, deleted, and passed it on. This node does the same, but for the deleting.
+
+| variant | result |
+|---|---|
+| A first start as 0.3.0 is refused if a peer has an order that it lacks | Not built. It misses an order that an older leader takes after that start, and witnesses that are down just then. |
+| Withhold only while the peer says so | Not built. A restart while the witness is down, or the witness's new disk, would bring the messages back. |
+| Record and pass on the word of any peer whose seal matches | Built. It failed `ExpiryBesideForkTest.orderThatAnEarlierReleaseLeftOnAForksMajority...`: a fork that shares the last seal made the true cluster withhold for good. |
+| **The same, but an upgraded peer must show this log's prefix** | Chosen. A node of 0.2.0 has only its seal to show. A fork of that release can therefore stop replays of old messages until an operator acts, where it used to delete them. |
+
+The order has its own field in a node's account. `orderedEnd` also has the orders that a full disk takes directly, which may never be logged, and must not stop replays elsewhere.
+An accepted loss asks about a withheld order as about any other, since the new history would otherwise serve its messages.
+
+**Tests.** `LoggedExpiryTest.upgradedLeaderThatMissed...` was the expected failure. Its first form passed, since a reader from the start found the node that had the order, so it asks every node.
+`earlierReleasesOrderThatIsInNoLog...` and `whatWasWithheld...` add a cold tier, restarts, new disks and both remedies; all failed before the fix. With a cold tier, even the node that had the order had served the store's copy.
+`ExpiryUpgradeIT` has the case beside real nodes of 0.2.0.

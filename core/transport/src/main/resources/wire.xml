@@ -536,6 +536,7 @@
     <field name="acceptedOrder" id="61" type="int64" sinceVersion="9" description="From a leader: how far it has logged an order to expire, or will. Otherwise 0"/>
     <field name="dueStart" id="62" type="int64" sinceVersion="9" description="Where the stream starts by what this node has let go. The leader logs the furthest"/>
     <field name="clusterVersion" id="63" type="int32" sinceVersion="9"/>
+    <field name="withheldEnd" id="64" type="int64" sinceVersion="9" description="The furthest order of an earlier release that this node has or has heard of"/>
   </sbe:message>
   <sbe:message name="RangeQuery" id="52" blockLength="80" description="From a peer: the range lies within one stride">
     <field name="nonce" id="1" type="int64"/>

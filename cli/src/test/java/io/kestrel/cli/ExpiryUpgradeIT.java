@@ -38,6 +38,10 @@ class ExpiryUpgradeIT {
             cluster.awaitHealthy();
             cluster.run("expire", "--before", 3 * SEGMENT, "--yes").failsWith(1, "kestrel raise-version");
             assertThat(cluster.metric(2, OLDEST)).isZero();
+            Run.until("node 2 withholds it", () -> cluster.node(2).stderr().contains("serves none of that"));
+            assertThat(cluster.replay()).isEqualTo(kept);
+            Run refused = cluster.run("sub", "--json", "--from=start", "--to-end", "--node=2", "--timeout=2s");
+            assertThat(refused.failsWith(1, "cannot supply").stdout()).isEmpty();
             upgrade(cluster, 0);
             upgrade(cluster, 1);
             cluster.run("expire", "--before", 3 * SEGMENT, "--yes").failsWith(1, "kestrel raise-version");

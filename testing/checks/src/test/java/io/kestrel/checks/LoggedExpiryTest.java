@@ -26,6 +26,7 @@ import io.kestrel.sim.world.Bucket;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,6 @@ class LoggedExpiryTest extends LossScenario {
 
     /** One follower's word is all that the leader has, and a fork's node could say the same. */
     @Test
-    @KnownIssue("other-930")
     void upgradedLeaderThatMissedAnEarlierReleasesOrderServesNothingOfItWhileOneNodeIsDown() {
         publishIn(Disaster.atEarlierVersion(false));
         ExpiryOrder order = operator.orderBefore(CUT);
@@ -100,6 +100,70 @@ class LoggedExpiryTest extends LossScenario {
         cluster.world.runFor(5 * SECOND);
 
         assertThat(readers).map(reader -> reader.delivered.size()).containsOnly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void earlierReleasesOrderThatIsInNoLogWithholdsOnlyItsRangeUntilItIsGivenAgain(boolean hasColdTier) {
+        leaveOrderWithOneFollower(hasColdTier);
+
+        requireWithheld();
+        Disaster.Reader rest = cluster.reader(From.position(writer.acknowledged.ceilingKey(CUT)))
+                .awaitOrError(writer.acknowledged.lastKey());
+        assertThat(rest.delivered).isEqualTo(writer.acknowledged.tailMap(CUT));
+
+        raiseVersion();
+        requireWithheld();
+        operator.expireBefore(CUT);
+        cluster.world.runFor(25 * SECOND);
+        requireStart(CUT);
+    }
+
+    @Test
+    void earlierReleasesOrderThatIsInNoLogOutlivesRestartsAndEveryDisk() {
+        Site witness = leaveOrderWithOneFollower(false);
+
+        witness.kill();
+        cluster.sites.stream().filter(site -> site != witness).forEach(Site::start);
+        requireWithheld();
+
+        witness.wipe();
+        witness.start();
+        cluster.awaitHealthy();
+        for (Site site : cluster.sites) {
+            site.wipe();
+            site.start();
+            cluster.awaitHealthy();
+            cluster.world.runFor(SECOND);
+        }
+        requireWithheld();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"KEEP", "DROP"})
+    void lossAsksAboutAnOrderThatIsOnlyWithheld(Expired answer) {
+        Site witness = leaveOrderWithOneFollower(false);
+        List.of(witness, site((witness.id + 1) % 3)).forEach(Site::wipe);
+
+        new Recoveries(cluster).acceptLossAnswering(answer);
+        cluster.world.runFor(2 * SECOND);
+
+        requireStart(answer == Expired.KEEP ? 0 : CUT);
+    }
+
+    /** The order may be a fork's, which the earlier release has taken. */
+    @Test
+    void whatWasWithheldIsServedAgainOnceTheOperatorHasRemovedTheRecords() {
+        Site witness = leaveOrderWithOneFollower(false);
+        requireWithheld();
+
+        witness.wipe();
+        cluster.sites.stream()
+                .filter(site -> site != witness)
+                .forEach(site -> operator.leaveFile(site, ExpiryOrder.HEARD, ExpiryOrder.NONE));
+        cluster.sites.forEach(Site::start);
+
+        requireStart(0);
     }
 
     /** A new disk would copy the messages from the node that missed the order, which one follower alone would then have. */
@@ -389,6 +453,24 @@ class LoggedExpiryTest extends LossScenario {
         writer = cluster.writer(1).publish(3000);
         writer.program.kill();
         cluster.world.runFor(SECOND);
+    }
+
+    private Site leaveOrderWithOneFollower(boolean hasColdTier) {
+        publishIn(Disaster.atEarlierVersion(hasColdTier));
+        Site witness = site((leader().id + 1) % 3);
+        operator.leaveFile(witness, ExpiryOrder.TYPE, operator.orderBefore(CUT));
+        witness.start();
+        cluster.world.runFor(2 * SECOND);
+        return witness;
+    }
+
+    private void requireWithheld() {
+        List<Disaster.Reader> readers = new ArrayList<>(cluster.readersOnEveryPath(From.START));
+        readers.addAll(cluster.readersOnEveryPath(From.position(0)));
+        readers.addAll(cluster.readersOnEveryPath(From.position(writer.acknowledged.lowerKey(CUT))));
+        cluster.world.runFor(5 * SECOND);
+        assertThat(readers).map(reader -> reader.delivered.headMap(CUT).size()).containsOnly(0);
+        readers.forEach(reader -> reader.program.kill());
     }
 
     private void send(ExpiryOrder order) {

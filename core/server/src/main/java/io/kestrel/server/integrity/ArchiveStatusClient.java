@@ -218,6 +218,7 @@ public final class ArchiveStatusClient {
                         Math.max(0, account.dueStart()),
                         Math.max(0, account.loggedOrder()),
                         Math.max(0, account.acceptedOrder()),
+                        account.withheldEnd() < 0 ? account.orderedEnd() : account.withheldEnd(),
                         Math.max(0, account.clusterVersion())),
                 account.history(),
                 account.damageCount(),

@@ -67,7 +67,7 @@ public final class ExpiryExchange {
     boolean poll() {
         unconfirmed.poll();
         start.followLog();
-        proposer.review(oldest.getAsLong(), Retention.expirableEnd(node.geometry(), storage.knownCommit()));
+        proposer.review(oldest.getAsLong(), expirableEnd());
         long acceptedEnd = proposer.acceptedEnd();
         if (acceptedEnd > orders.ownDiskEnd() && isFull.getAsBoolean()) {
             orders.takeDirectly(new ExpiryOrder(orders.streamId(), orders.history(), acceptedEnd));
@@ -110,6 +110,14 @@ public final class ExpiryExchange {
             orders.seals.onHeard(
                     heard.imprint(), heard.slot(), heard.leads() || hasThisLog.test(heard), this::makesMajority);
         }
+        long withheldEnd = Math.min(heard.expiry().withheldEnd(), expirableEnd());
+        if (withheldEnd > Math.max(orders.withheldEnd(), orders.end())) {
+            needsProof = true;
+            // A node of version 8 gives no prefix, so its seal is all that there is to go by.
+            if (heard.expiry().clusterVersion() == 0 ? sharedEnd(heard.imprint()) > 0 : hasThisLog.test(heard)) {
+                orders.withhold(new ExpiryOrder(orders.streamId(), heard.history(), withheldEnd), heard.node());
+            }
+        }
         if (heard.leads()) {
             long streamId = heard.expiryOrder().streamId();
             orders.onLeadersStream(streamId);
@@ -132,6 +140,7 @@ public final class ExpiryExchange {
                 .orderedEnd(isPresent ? orders.ownDiskEnd() : 0)
                 .loggedOrder(isPresent ? orders.logged().orderedEnd() : 0)
                 .acceptedOrder(isPresent ? proposer.acceptedEnd() : 0)
+                .withheldEnd(isPresent ? orders.withheldEnd() : 0)
                 .dueStart(isPresent ? start.due(oldest.getAsLong()) : 0)
                 .clusterVersion(storage.replicatedState.version().inForce());
         // Nodes of version 8 learn from each other how much a member keeps that is down.
@@ -154,6 +163,10 @@ public final class ExpiryExchange {
      */
     private long sharedEnd(SegmentDigest theirs) {
         return theirs != null && theirs.equals(digester.get(theirs.segment())) ? theirs.end() : 0;
+    }
+
+    private long expirableEnd() {
+        return Retention.expirableEnd(node.geometry(), storage.knownCommit());
     }
 
     private boolean makesMajority(int peers) {

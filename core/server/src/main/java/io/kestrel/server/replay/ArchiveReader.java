@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -57,6 +58,7 @@ public final class ArchiveReader {
     /** The one idle thread that asks again for requests that were refused. */
     private volatile ReaderThread retrier;
 
+    private LongSupplier withheldEnd = () -> 0;
     private SeqFinder seqFinder = (_, _, _, onFailure) -> onFailure.accept(ReadContext.UNAVAILABLE);
 
     /**
@@ -93,6 +95,11 @@ public final class ArchiveReader {
         seqFinder = finder;
     }
 
+    /** Before the threads start. Replays of what this node has before that position fail, so their readers try other sources. */
+    public void withholdBefore(LongSupplier position) {
+        withheldEnd = position;
+    }
+
     /** Before the feeds are made. */
     public void shareReplaysThrough(Sweeper shared) {
         sweeper = shared;
@@ -119,7 +126,7 @@ public final class ArchiveReader {
     public ReadRequest<Place> find(From from, Network asker) {
         AtomicReference<From> place = new AtomicReference<>(from);
         ReadRequest<Place> request =
-                new ReadRequest<>(context -> context.find(place.get()), ReadContext.UNAVAILABLE, asker);
+                new ReadRequest<>(context -> unlessWithheld(context.find(place.get())), ReadContext.UNAVAILABLE, asker);
         if (from.kind() != From.Kind.SEQ) {
             return submit(ReadClass.LOOKUP, this, request);
         }
@@ -133,6 +140,11 @@ public final class ArchiveReader {
         return request;
     }
 
+    private Place unlessWithheld(Place place) {
+        boolean isFound = place != null && place.result() == Place.Result.FOUND;
+        return isFound && place.position() < withheldEnd.getAsLong() ? ReadContext.UNAVAILABLE : place;
+    }
+
     /** Reads a stride in which a client's number is looked for. The result is as {@link StreamReader#read} returns. */
     public ReadRequest<Integer> readForLookUp(long start, UnsafeBuffer into, Network asker) {
         return read(ReadClass.LOOKUP, this, start, into, asker);
@@ -140,6 +152,9 @@ public final class ArchiveReader {
 
     /** Its result is as {@link StreamReader#read} returns. */
     ReadRequest<Integer> read(ReadClass readClass, Object reader, long start, UnsafeBuffer into, Network asker) {
+        if (readClass == ReadClass.REPLAY && start < withheldEnd.getAsLong() && start >= oldest()) {
+            return ReadRequest.done(StreamReader.UNREADABLE);
+        }
         return submit(
                 readClass,
                 reader,

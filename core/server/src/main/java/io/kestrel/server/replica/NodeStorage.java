@@ -162,7 +162,7 @@ public final class NodeStorage implements AutoCloseable {
     /** For the consensus thread: the furthest order to expire that this node knows of, in force or not. */
     public long knownOrderEnd() {
         LoggedExpiry.State logged = replicatedState.expiry().latest();
-        return Math.max(logged == null ? 0 : logged.orderedEnd(), Math.max(expiryOrders.releasedEnd(), storedOrderEnd));
+        return Math.max(logged == null ? 0 : logged.orderedEnd(), Math.max(expiryOrders.withheldEnd(), storedOrderEnd));
     }
 
     /** For the consensus thread: the oldest offset in this folder or, if a loss may be accepted, in the cold tier. */

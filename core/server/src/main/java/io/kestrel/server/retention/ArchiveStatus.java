@@ -68,16 +68,22 @@ public record ArchiveStatus(
     }
 
     /**
-     * What it gives the leader to log, and has logged. All but the limit are 0 from a node of version 8.
+     * What it gives the leader to log, and has logged. A node of version 8 tells only the limit and {@code withheldEnd}.
      *
      * @param sizeLimitBytes how much it keeps: {@link Long#MAX_VALUE} without {@code expire_by_size}, and 0 if unknown
      * @param dueStart see {@link StreamStart#due}
      * @param loggedOrder as much of its order as its log has committed
      * @param acceptedOrder if it leads, how far it has logged an order, or will
+     * @param withheldEnd see {@link ExpiryOrders#withheldEnd}
      */
     public record ExpiryClaims(
-            long sizeLimitBytes, long dueStart, long loggedOrder, long acceptedOrder, int clusterVersion) {
-        public static final ExpiryClaims NONE = new ExpiryClaims(0, 0, 0, 0, 0);
+            long sizeLimitBytes,
+            long dueStart,
+            long loggedOrder,
+            long acceptedOrder,
+            long withheldEnd,
+            int clusterVersion) {
+        public static final ExpiryClaims NONE = new ExpiryClaims(0, 0, 0, 0, 0, 0);
     }
 
     /** For a {@code seal}, a check that began {@code ageNs} ago found that every cold store has the stream up to {@code end}. */

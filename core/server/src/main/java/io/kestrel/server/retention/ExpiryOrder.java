@@ -12,8 +12,16 @@ public record ExpiryOrder(long streamId, long history, long end) {
     public static final ExpiryOrder NONE = new ExpiryOrder(0, 0, 0);
 
     /** Only the releases before 0.3.0 wrote this file. */
-    public static final RecordType<ExpiryOrder> TYPE = new RecordType<>(
-            "expiry-order",
-            in -> new ExpiryOrder(in.nextLong(), in.nextLong(), in.nextLong()),
-            (order, out) -> out.putLong(order.streamId).putLong(order.history).putLong(order.end));
+    public static final RecordType<ExpiryOrder> TYPE = typeNamed("expiry-order");
+
+    /** An order of such a release that this node knows of only from its peers. */
+    public static final RecordType<ExpiryOrder> HEARD = typeNamed("withheld");
+
+    private static RecordType<ExpiryOrder> typeNamed(String name) {
+        return new RecordType<>(
+                name,
+                in -> new ExpiryOrder(in.nextLong(), in.nextLong(), in.nextLong()),
+                (order, out) ->
+                        out.putLong(order.streamId).putLong(order.history).putLong(order.end));
+    }
 }

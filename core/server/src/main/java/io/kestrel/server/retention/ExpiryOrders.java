@@ -1,5 +1,6 @@
 package io.kestrel.server.retention;
 
+import io.kestrel.archive.HintFile;
 import io.kestrel.archive.Segments;
 import io.kestrel.consensus.LoggedExpiry;
 import io.kestrel.consensus.Membership;
@@ -29,6 +30,8 @@ public final class ExpiryOrders {
     private final Supplier<History> history;
 
     private final ExpiryOrder released;
+    private final HintFile<ExpiryOrder> heardFile;
+    private volatile ExpiryOrder heard;
     private volatile ExpiryOrder direct = ExpiryOrder.NONE;
     private volatile Founded founded = new Founded(0, ExpiryChoice.NONE, 0);
 
@@ -40,6 +43,8 @@ public final class ExpiryOrders {
         this.history = history;
 
         this.released = segments.hintFile(ExpiryOrder.TYPE).get();
+        this.heardFile = segments.hintFile(ExpiryOrder.HEARD);
+        this.heard = heardFile.get();
     }
 
     /** The committed state if it is in force, and otherwise {@link LoggedExpiry.State#NONE}. */
@@ -61,6 +66,27 @@ public final class ExpiryOrders {
     /** As far as an earlier release has recorded an order in this folder. */
     public long releasedEnd() {
         return endOf(released);
+    }
+
+    /**
+     * Nothing before this offset is served from the archive, as an earlier release may have expired it. That release's orders are in no
+     * log, so a peer's may be a fork's. Withholding is safe either way: it deletes nothing, and calls nothing expired.
+     */
+    public long withheldEnd() {
+        return Math.max(releasedEnd(), endOf(heard));
+    }
+
+    /** For the digest worker's thread. */
+    public void withhold(ExpiryOrder named, int peer) {
+        if (endOf(named) > withheldEnd()) {
+            LOG.warn(
+                    "Node {} says that an earlier release has expired all before position {}, so this node serves none of that."
+                            + " If no leader logs that order, give it again with `kestrel expire` after the upgrade",
+                    peer,
+                    history.get().positionOf(named.end()));
+            heard = named;
+            heardFile.save(named);
+        }
     }
 
     /** For the digest worker's thread, and only on a node without room. */
