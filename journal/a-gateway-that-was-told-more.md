@@ -60,7 +60,7 @@ It needs one number: the highest generation that was ever freed. An ID that is n
 
 Three things came with it.
 
-- A fence of generation 1 no longer marks an ID's first, so its old holder does. An earlier release would undo such a fence into a line that no other node has, so generations are skipped only from version 9. What is freed before that keeps the old limit.
+- A fence of generation 1 no longer marks an ID's first, so its old holder does. An earlier release would undo such a fence into a line that no other node has, so generations are skipped only from version 9. [What is freed before that](#holders-from-before-the-raise) needs another rule.
 - Clients tell by generation 0 that nobody has an ID. The first version gave them the highest freed one instead, so a `Holder` of an unknown ID no longer had 0, and a take-over of it ended as fenced if any other ID was freed meanwhile.
   Now the leader names the generation to follow only in its answer to a good ticket. That costs a new ID one more round trip, once any has been freed.
 - A key that opens one ID 2³¹ times, and is then revoked, would leave no generation for any new ID. So at most 2³⁰ are skipped.
@@ -69,3 +69,21 @@ Three things came with it.
 Now a relay replaces only a holder that the library has saved. If it finds the gateway one resumption ahead, it reports that holder, and waits until the library has read it. So a gateway is never two ahead, and one that is, is another. The program may be told that it has resumed a moment early.
 
 Tests: `FencingTest.holderFromBeforeAnIdWasFreed...`, `CClientIT.gatewayResumesAfterOneUnreportedResume...`, and `ReplicatedStateTest.freeingIdsIsUndoneAndRestoredLikeAllElse` at both versions.
+
+## Holders from before the raise
+
+Release 0.2.0 frees an ID without a trace, so a holder from before the raise could still match a later one, at any time afterwards. Only a holder without a message can have been freed, and only by a revocation.
+
+| option | verdict |
+|---|---|
+| At the raise, new IDs jump to a generation that no earlier one can have had | Not built. A later holder that opened before the raise has a low generation too, so every low one without a message must be refused. That includes an idle SoupBinTCP session, whose client knows nothing of the raise. It also adds replicated state, with its undo. |
+| The holder names its key, which must not have been revoked | Not built. The table does not always have the key, so `Kestrel.holder` could not give it. |
+| Refuse every earlier holder without a message | Needs no rule in the leader, but refuses needlessly in a cluster that has never revoked a key. |
+| **A holder says whether it predates the raise. If it does and had no message, a raised cluster refuses it once any key has been revoked.** | Chosen. The leader's ticket and its answer about a holder each had a spare bit. No state is added. |
+
+We first meant to hide the bit in the resume code. The changelog tells programs to compare a saved code with the present holder's, which would then have failed across the raise.
+
+**What stays.** Until the raise, a resume is exactly as in 0.2.0: its leader cannot apply the rule, and a client that refused by itself would break that release's documented resume with a new key.
+A SoupBinTCP name has ten characters, with no room for the bit or the history, so [its own bound](../docs/internals/soupbintcp.md#taking-over) stands.
+
+Test: `ResumeAcrossTheRaiseTest`. Without the leader's rule, the stale resume fences the later holder. Its other cases hold the refusal to that one class.

@@ -18,6 +18,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A private copy of what a library has put at the start of its small ring: its key, and whom to resume or where to read. */
 final class Hello {
+    /** {@link Holder#predatesRaise}, in the resume code that the library saves. */
+    static final int PREDATES_RAISE = Integer.MIN_VALUE;
+
     private static final int ROLE = 0;
     private static final int KEY_BYTES = 4;
     private static final int CLIENT = 8;
@@ -96,9 +99,10 @@ final class Hello {
                 isTwins() ? HolderQuery.Kind.TWINS : HolderQuery.Kind.GATEWAY,
                 fields.getLong(HISTORY),
                 field(GENERATION, Integer.MAX_VALUE),
-                fields.getInt(RESUME_CODE),
+                fields.getInt(RESUME_CODE) & ~PREDATES_RAISE,
                 fields.getLong(LAST_SEQUENCED),
-                0);
+                0,
+                (fields.getInt(RESUME_CODE) & PREDATES_RAISE) != 0);
         return Optional.of(saved).filter(holder -> holder.generation() != 0);
     }
 

@@ -125,7 +125,7 @@ final class Publishing implements Role, Publisher.Listener {
         int at = outlet.claimOpened(OPENED_BYTES);
         buffer.putLong(at + 8, holder.history());
         buffer.putInt(at + 16, holder.generation());
-        buffer.putInt(at + 20, holder.resumeCode());
+        buffer.putInt(at + 20, holder.resumeCode() | (holder.predatesRaise() ? Hello.PREDATES_RAISE : 0));
         buffer.putLong(at + 24, holder.lastSequenced());
         buffer.putLong(at + 32, connection.maxPayloadBytes());
         buffer.putLong(at + 40, writeLimit.firstTopic());

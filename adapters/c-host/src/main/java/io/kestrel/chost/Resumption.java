@@ -43,7 +43,9 @@ final class Resumption {
         if (attempt != null) {
             Failure end = attempt.endedBy().orElse(null);
             // Whoever overtook it may be another twin, or an earlier attempt of this very gateway.
-            if (end == Failure.FENCED || end == Failure.OPEN_AGAIN || end == Failure.FULL) {
+            if (end == Failure.FENCED
+                    || (end == Failure.OPEN_AGAIN && !attempt.isNotResumed())
+                    || end == Failure.FULL) {
                 attempt = null;
                 askDueNs = nowNs + RETRY_NS;
             }
@@ -63,7 +65,7 @@ final class Resumption {
     }
 
     /**
-     * The holder to replace. It has the saved last number, so the leader checks for a rollback once more.
+     * The holder to replace. It has the saved last number and age, so the leader checks for a rollback, and for a freed ID.
      *
      * @throws Ending unless the present holder is the saved gateway, or the resumption that followed it
      */
@@ -85,6 +87,14 @@ final class Resumption {
         if (!isSame) {
             throw Ending.of(saved.client(), Failure.FENCED);
         }
-        return present.withLastSequenced(saved.lastSequenced());
+        return new Holder(
+                present.client(),
+                present.kind(),
+                present.history(),
+                present.generation(),
+                present.resumeCode(),
+                saved.lastSequenced(),
+                present.askedNs(),
+                saved.predatesRaise());
     }
 }

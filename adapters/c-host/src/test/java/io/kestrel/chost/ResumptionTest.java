@@ -39,7 +39,8 @@ class ResumptionTest {
 
     @Test
     void clusterThatLacksWhatWasAcknowledgedEndsTheGatewayAsLost() {
-        assertThat(endOf(SAVED, new Holder(1, GATEWAY, 4096, 5, 77, 100, 0))).isEqualTo(Cause.LOST);
+        assertThat(endOf(SAVED, new Holder(1, GATEWAY, 4096, 5, 77, 100, 0, false)))
+                .isEqualTo(Cause.LOST);
         assertThat(endOf(SAVED, holder(NOBODY, 0, 0, 0))).isEqualTo(Cause.LOST);
         assertThat(endOf(SAVED, holder(GATEWAY, 4, 76, 60))).isEqualTo(Cause.LOST);
         assertThat(endOf(SAVED, holder(GATEWAY, 5, 77, 99))).isEqualTo(Cause.LOST);
@@ -52,11 +53,18 @@ class ResumptionTest {
         assertThat(endOf(holder(GATEWAY, 2, 77, 0), holder(GATEWAY, 1, 77, 0))).isEqualTo(Cause.OPEN_AGAIN);
     }
 
+    @Test
+    void gatewayFromBeforeTheRaiseIsResumedAsSuchThoughItsHolderIsAskedForAfterwards() {
+        Holder early = new Holder(1, GATEWAY, 0, 1, 77, 0, 0, true);
+
+        assertThat(Resumption.expected(early, holder(GATEWAY, 1, 77, 0))).isEqualTo(early);
+    }
+
     private static Cause endOf(Holder saved, Holder present) {
         return catchThrowableOfType(Ending.class, () -> Resumption.expected(saved, present)).why;
     }
 
     private static Holder holder(HolderQuery.Kind kind, int generation, int resumeCode, long lastSequenced) {
-        return new Holder(1, kind, 0, generation, resumeCode, lastSequenced, 0);
+        return new Holder(1, kind, 0, generation, resumeCode, lastSequenced, 0, false);
     }
 }

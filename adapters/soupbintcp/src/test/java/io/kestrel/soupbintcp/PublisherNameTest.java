@@ -41,7 +41,8 @@ class PublisherNameTest {
                                 generation,
                                 CODE,
                                 0,
-                                0))
+                                0,
+                                false))
                         .filter(holder -> name.isCurrent(holder) || name.wasResumedBy(holder)))
                 .isEmpty();
     }
@@ -50,7 +51,7 @@ class PublisherNameTest {
     void nameDoesNotMatchAnotherPublisherWhoseGenerationIsUsedAgain() {
         PublisherName name = PublisherName.of(Kind.SESSION, 12, 1, CODE);
 
-        assertThat(name.isCurrent(new Holder(12, HolderQuery.Kind.GATEWAY, 0, 1, CODE - 1, 0, 0)))
+        assertThat(name.isCurrent(new Holder(12, HolderQuery.Kind.GATEWAY, 0, 1, CODE - 1, 0, 0, false)))
                 .isFalse();
     }
 

@@ -325,14 +325,7 @@ public final class Connection implements AutoCloseable {
     public CompletableFuture<Holder> askHolder(int client) {
         long askedNs = clock.nanoTime();
         return askHolder(client, HolderQuery.FENCE)
-                .thenApply(value -> new Holder(
-                        client,
-                        HolderQuery.kind(value),
-                        history(),
-                        HolderQuery.generation(value),
-                        HolderQuery.resumeCode(value),
-                        0,
-                        askedNs))
+                .thenApply(value -> Holder.of(client, history(), value, askedNs))
                 .thenCombine(askLastSequenced(client), Holder::withLastSequenced);
     }
 

@@ -32,6 +32,8 @@ final class FenceRequest {
     int generation;
     /** The resume code in its fence. */
     int ownCode;
+    /** Whether that fence may be from before the cluster's version was 9. */
+    boolean predatesRaise;
     /** Why it has not got the ID, if a leader has said so. */
     String obstacle;
 
@@ -131,7 +133,7 @@ final class FenceRequest {
                 && Open.generation(value) != Open.generation(ticket);
         keepsTicket = kind == Answer.HOLDER;
         isNotResumed = kind == Answer.LOST
-                || (kind == Answer.FENCED && value == Open.NOT_RESUMED)
+                || ((kind == Answer.FENCED || kind == Answer.OPEN_AGAIN) && value == Open.NOT_RESUMED)
                 || (kind == Answer.RACED && resumes() && isOvertaken(value) && !mayBeOwnFence(value));
         mayFence = kind == Answer.OPENED
                 || (mayHaveWon && kind != Answer.FENCED && kind != Answer.LOST && kind != Answer.OPEN_AGAIN);
@@ -143,7 +145,10 @@ final class FenceRequest {
         }
         int options = (resumes() ? Open.RESUMES : Open.NEXT_CODE)
                 | (usesReserve ? Open.USES_RESERVE : 0)
-                | (expected != null ? Open.ONE_GENERATION : 0);
+                | (expected != null ? Open.ONE_GENERATION : 0)
+                | (resumes() && expected != null && expected.predatesRaise() && knownLastSeq() == 0
+                        ? Open.MAY_BE_FREED
+                        : 0);
         waitedNs = keepsTicket ? waitedNs : nowNs - beganNs;
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
         Open.putTerms(ring, request, waitedNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq, options);

@@ -93,15 +93,8 @@ final class GatewayOpener {
         CompletableFuture<Reply> fence = ask(client, HolderQuery.FENCE);
         CompletableFuture<Reply> lastSeq = ask(client, HolderQuery.LAST_SEQ);
         try {
-            long value = fence.join().value();
-            return new Holder(
-                    client,
-                    HolderQuery.kind(value),
-                    fence.join().history(),
-                    HolderQuery.generation(value),
-                    HolderQuery.resumeCode(value),
-                    lastSeq.join().value(),
-                    askedNs);
+            return Holder.of(client, fence.join().history(), fence.join().value(), askedNs)
+                    .withLastSequenced(lastSeq.join().value());
         } catch (CompletionException _) {
             Rejection claimed = diagnosis.rejection();
             String reason = Objects.requireNonNullElse(handOver.ended, diagnosis.causeOr(NOT_SENT));

@@ -12,6 +12,8 @@ import io.kestrel.transport.HolderQuery;
  * @param resumeCode what a gateway and its resumptions have in common; 0 for twins
  * @param lastSequenced the client's last number in the stream
  * @param askedNs when the question was asked, by this process's monotonic clock. Only a take-over uses it.
+ * @param predatesRaise whether the cluster's version was still below 9. Until then a revocation may free an ID that has had no message
+ *     and leave no trace of its generations, so such a holder cannot always be resumed later.
  */
 public record Holder(
         int client,
@@ -20,8 +22,22 @@ public record Holder(
         int generation,
         int resumeCode,
         long lastSequenced,
-        long askedNs) {
+        long askedNs,
+        boolean predatesRaise) {
     public Holder withLastSequenced(long seq) {
-        return new Holder(client, kind, history, generation, resumeCode, seq, askedNs);
+        return new Holder(client, kind, history, generation, resumeCode, seq, askedNs, predatesRaise);
+    }
+
+    /** From the leader's answer to {@link HolderQuery#FENCE}. The last number is yet to be added. */
+    static Holder of(int client, long history, long answer, long askedNs) {
+        return new Holder(
+                client,
+                HolderQuery.kind(answer),
+                history,
+                HolderQuery.generation(answer),
+                HolderQuery.resumeCode(answer),
+                0,
+                askedNs,
+                (answer & HolderQuery.RAISED) == 0);
     }
 }

@@ -19,6 +19,9 @@ final class OpenRequests {
     private static final String NOTHING_TO_RESUME =
             "nobody has this client ID, and the cluster has no record of a publisher to resume, as when a revocation has"
                     + " freed an unused ID, or it has lost part of the stream; unless another publisher is to have it, open it anew with the client ID";
+    private static final String MAY_BE_FREED =
+            "the publisher to resume had no message and is from before the cluster's version was raised, so a revocation may have"
+                    + " freed its client ID for another; unless another publisher is to have it, open it anew with the client ID";
 
     private final Outbox outbox;
     private final Ring ring;
@@ -75,6 +78,7 @@ final class OpenRequests {
         switch (kind) {
             case RACED, HOLDER -> {}
             case OPENED -> {
+                publisher.opening.predatesRaise = (ticket & Open.RAISED) == 0;
                 publisher.onOpened(value, generation);
                 // An idle publisher would otherwise never learn that it is fenced, and never be freed.
                 Publisher displaced = publishers.onOpened(publisher);
@@ -90,7 +94,9 @@ final class OpenRequests {
                     publisher.end(Failure.FENCED, publisher.whyFenced());
                 }
             }
-            case OPEN_AGAIN -> publisher.end(Failure.OPEN_AGAIN);
+            case OPEN_AGAIN ->
+                publisher.end(
+                        Failure.OPEN_AGAIN, publisher.isNotResumed() ? MAY_BE_FREED : Failure.OPEN_AGAIN.reason());
             case LOST -> publisher.end(Failure.LOST);
             case GAP -> {
                 if (value < publisher.lastSequenced()) {

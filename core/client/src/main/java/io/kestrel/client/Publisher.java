@@ -136,7 +136,13 @@ public final class Publisher {
                 opening.generation,
                 window.twin ? 0 : opening.ownCode,
                 lastSequenced(),
-                nowNs);
+                nowNs,
+                opening.predatesRaise);
+    }
+
+    /** Whether it has ended because the cluster does not know the client ID to be that of the publisher which it was to resume. */
+    public boolean isNotResumed() {
+        return opening.isNotResumed;
     }
 
     /** The number that the next new message takes. */

@@ -113,7 +113,12 @@ public final class ClientTable implements LogState {
         if (get(id) != null) {
             return get(id).generation;
         }
-        return version.inForce() < SKIPPING_VERSION ? 0 : Math.min(freedGeneration, MAX_SKIPPED);
+        return skipsFreedGenerations() ? Math.min(freedGeneration, MAX_SKIPPED) : 0;
+    }
+
+    /** Whether no later holder of an ID can have the generation of its present one. */
+    public boolean skipsFreedGenerations() {
+        return version.inForce() >= SKIPPING_VERSION;
     }
 
     /** As {@link #freedGeneration} will be once all that the log holds is committed. */

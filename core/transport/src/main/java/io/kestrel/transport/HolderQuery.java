@@ -7,6 +7,9 @@ public final class HolderQuery {
     /** Asks for the client's last number. */
     public static final long LAST_SEQ = 1;
 
+    /** In the answer to {@link #FENCE}, above the resume code: as {@link Open#RAISED}. */
+    public static final long RAISED = 1L << 30;
+
     private static final int FIELD_BITS = 31;
 
     /** Who has a client ID. The order is part of the wire format. */
@@ -44,6 +47,6 @@ public final class HolderQuery {
     }
 
     public static int resumeCode(long value) {
-        return (int) value & Integer.MAX_VALUE;
+        return Open.resumeCode(value);
     }
 }

@@ -18,7 +18,13 @@ public final class Open {
     /** An option: the request takes nothing over unless the holder's token has the same {@link #resumeCode} as its own. */
     public static final int RESUMES = 1;
 
-    /** The value of an {@link Answer#FENCED} that a resumption gets only because the holder has another resume code, or there is none. */
+    /** In a ticket: the cluster's version is at least 9, so the generation that it wins will not be used again in this history. */
+    public static final long RAISED = 1L << 31;
+
+    /**
+     * The value of an {@link Answer#FENCED} that a resumption gets only because the holder has another resume code, or there is none;
+     * and of an {@link Answer#OPEN_AGAIN} that it gets for {@link #MAY_BE_FREED}.
+     */
     public static final long NOT_RESUMED = -1;
 
     /** An option: a new client ID may take a place in the table's reserve. The key's grant must be {@link Grant#isNarrow}. */
@@ -35,6 +41,12 @@ public final class Open {
      * answered with {@link Answer#HOLDER}, and its ticket stays good.
      */
     public static final int NEXT_CODE = 8;
+
+    /**
+     * An option: the publisher that the request resumes had no message, and had no ticket with {@link #RAISED}. An earlier release may have
+     * freed its ID, and a later holder may have its generation. So after the raise it resumes only if no key has ever been revoked.
+     */
+    public static final int MAY_BE_FREED = 16;
 
     /** As many as fit in a SoupBinTCP session's name, beside the client ID. */
     public static final int RESUME_CODE_BITS = 19;
@@ -58,7 +70,7 @@ public final class Open {
 
     /** Of a ticket, or of a twin's token. */
     public static int generation(long ticket) {
-        return (int) ticket;
+        return (int) ticket & Integer.MAX_VALUE;
     }
 
     /** A ticket holds only the low 32 bits of its milliseconds, so this is the nearest time that has those. */

@@ -509,7 +509,8 @@ class FencingTest {
         }
         Caller later = second.awaitOpen(second.client.gateway(1));
         // As happens by chance once in 524,288 times.
-        Holder alike = new Holder(1, saved.kind(), saved.history(), saved.generation(), later.resumeCode(), 0, 0);
+        Holder alike = new Holder(
+                1, saved.kind(), saved.history(), saved.generation(), later.resumeCode(), 0, 0, saved.predatesRaise());
 
         Desk third = new Desk(rig, SECOND);
         assertThat(third.publish(third.client.resume(alike), "stale"))

@@ -122,7 +122,15 @@ class RollbackBesideGatewayTest extends LossScenario {
         acceptTheLossOfEveryDisk();
         Caller later = publishThrough(newClient().gateway(CLIENT), 1);
         // As happens by chance once in 524,288 times.
-        Holder alike = new Holder(CLIENT, saved.kind(), saved.history(), saved.generation(), later.resumeCode(), 1, 0);
+        Holder alike = new Holder(
+                CLIENT,
+                saved.kind(),
+                saved.history(),
+                saved.generation(),
+                later.resumeCode(),
+                1,
+                0,
+                saved.predatesRaise());
         assertThat(later.holder().generation()).isEqualTo(saved.generation());
 
         assertThat(publish(newClient().resume(alike), Outcome.NO_SEQ))

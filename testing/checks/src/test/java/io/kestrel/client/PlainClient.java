@@ -126,7 +126,8 @@ public final class PlainClient {
                 generation,
                 own.resumeCode(),
                 0,
-                host.clock().nanoTime());
+                host.clock().nanoTime(),
+                own.predatesRaise());
         return resumes ? resume(named) : open(named, FenceRequest.takingOver(named, 0));
     }
 

@@ -340,8 +340,14 @@ public final class RequestProcessor {
                 && issuedNs <= timeNs
                 && timeNs - issuedNs <= Open.validNs(in, at);
         if (!(hasGeneration || Open.generation(ticket) == toldGeneration) || !isTimely) {
-            value = Open.ticket(toldGeneration, timeNs);
+            value = Open.ticket(toldGeneration, timeNs) | (clients.skipsFreedGenerations() ? Open.RAISED : 0);
             return Answer.RACED;
+        }
+        if (Open.has(in, at, Open.MAY_BE_FREED)
+                && clients.skipsFreedGenerations()
+                && replicatedState.revokedKeys().all().length > 0) {
+            value = Open.NOT_RESUMED;
+            return Answer.OPEN_AGAIN;
         }
         value = client == null ? 0 : client.lastSeq();
         boolean isEnded = client != null && client.isEndedByLoss(history);
@@ -420,7 +426,8 @@ public final class RequestProcessor {
         } else {
             kind = Open.isResumption(token) ? HolderQuery.Kind.RESUMED_GATEWAY : HolderQuery.Kind.GATEWAY;
         }
-        return HolderQuery.encode(kind, client.generation(), token < 0 ? Open.resumeCode(token) : 0);
+        return HolderQuery.encode(kind, client.generation(), token < 0 ? Open.resumeCode(token) : 0)
+                | (clients.skipsFreedGenerations() ? HolderQuery.RAISED : 0);
     }
 
     private static boolean lacksNextCode(ClientRecord client, long token) {
