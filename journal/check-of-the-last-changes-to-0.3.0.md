@@ -27,6 +27,7 @@ It was nearly all reading: no real cluster ran, and the tables say where a test 
 | A run in the reader's one array is overwritten while a handler has broken off | Nothing is copied there until the cursor has left the run. |
 
 One trace is left by going back: the earlier release never deletes `spare.second`, so a node that was killed while busy may keep one segment's space.
+A new name would not mend that (other-983). That release clears only `spare.partial` and `earlier.partial`, and other threads use both at the same time.
 
 ## Changed tests
 
