@@ -1,6 +1,6 @@
 /*
  * The rules by which a leader takes or turns away publishers. It assumes what kestrel.pml checks: a change of leader keeps
- * all that is committed, and any prefix of the rest. PART selects one of three independent models.
+ * all that is committed, and any prefix of the rest. PART selects one of five independent models.
  */
 #ifndef PART
 #define PART 1
@@ -243,6 +243,69 @@ active [2] proctype takeOver() {
     od;
     require(!isOpened || holder == _pid + 1, "a wrong publisher got in: one that had lost the race\n");
     require(isOpened || (RESUMES && wasResent) || holder != _pid + 1, "a wrong publisher was fenced: by its own fence\n")
+}
+
+#elif PART == 5
+/*
+ * One client ID is opened, freed by revocations and opened again, and the cluster's version is raised at any time. Any holder that was ever
+ * saved may resume, and all have the same resume code, the worst case. From the raise on, a resume must replace only the holder that it
+ * names.
+ */
+#ifndef OPENINGS
+#define OPENINGS 4
+#endif
+#ifndef SKIPS_FREED /* a freed ID goes on from the highest generation that was freed: ClientTable.generationOf */
+#define SKIPS_FREED 1
+#endif
+#ifndef REFUSES_EARLY /* a holder that an earlier release may have freed is refused: Open.MAY_BE_FREED */
+#define REFUSES_EARLY 1
+#endif
+#ifndef BEFORE_RAISE /* resumes are checked before the raise too, when the rules are the earlier release's */
+#define BEFORE_RAISE 0
+#endif
+
+byte generation, freedGeneration, opened; /* generation 0: the table lacks the ID. Otherwise the last opening holds it */
+bool hasMessage, isRaised, hasRevoked;
+byte savedGeneration[OPENINGS];
+bool savedMessage[OPENINGS], predatesRaise[OPENINGS];
+
+inline save() {
+    savedGeneration[opened - 1] = generation; savedMessage[opened - 1] = hasMessage; predatesRaise[opened - 1] = !isRaised
+}
+
+inline open() {
+    generation = (generation == 0 && isRaised && SKIPS_FREED -> freedGeneration : generation) + 1;
+    opened++; save()
+}
+
+inline resume(p) {
+    if
+    :: savedGeneration[p] != generation
+    :: savedGeneration[p] == generation && REFUSES_EARLY && isRaised && hasRevoked && predatesRaise[p] && !savedMessage[p]
+    :: else ->
+        require(p == opened - 1 || !(isRaised || BEFORE_RAISE), "a wrong publisher got in: the resume of an earlier holder\n");
+        if :: opened < OPENINGS -> open() :: else fi
+    fi
+}
+
+active proctype freedIds() {
+    byte p;
+end:
+    do
+    :: d_step { opened < OPENINGS -> open() }
+    :: d_step { generation > 0 -> hasMessage = true }
+    /* The program saves its holder again, or asks the leader for it. */
+    :: d_step { generation > 0 -> save() }
+    :: d_step { hasRevoked = true }
+    :: d_step {
+            generation > 0 && !hasMessage ->
+            hasRevoked = true; freedGeneration = (generation > freedGeneration -> generation : freedGeneration); generation = 0
+        }
+    /* The earlier release's checkpoints lack that number. */
+    :: d_step { !isRaised -> freedGeneration = 0 }
+    :: d_step { isRaised = true }
+    :: atomic { opened > 0 -> do :: p < opened - 1 -> p++ :: break od; resume(p); p = 0 }
+    od
 }
 
 #else
