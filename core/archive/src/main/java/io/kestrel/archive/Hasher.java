@@ -1,7 +1,7 @@
 package io.kestrel.archive;
 
+import io.kestrel.log.Algorithms;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -10,7 +10,7 @@ public final class Hasher {
     private static final int SCRATCH_BYTES = 4096;
     private static final int BYTES_WITHOUT_GIVING_WAY = 32 << 10;
 
-    private MessageDigest sha256 = sha256();
+    private MessageDigest sha256 = Algorithms.sha256();
     private final byte[] scratch = new byte[SCRATCH_BYTES];
     private final Runnable giveWay;
 
@@ -81,16 +81,8 @@ public final class Hasher {
     }
 
     static Hash of(Hash first, Hash second) {
-        MessageDigest sha256 = sha256();
+        MessageDigest sha256 = Algorithms.sha256();
         sha256.update(first.bytes());
         return Hash.read(new UnsafeBuffer(sha256.digest(second.bytes())), 0);
-    }
-
-    static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
     }
 }

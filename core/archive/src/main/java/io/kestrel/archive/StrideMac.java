@@ -1,5 +1,6 @@
 package io.kestrel.archive;
 
+import io.kestrel.log.Algorithms;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -27,7 +28,7 @@ final class StrideMac {
 
     private final byte[] secret;
     private final long[] nhKey = new long[BLOCK_WORDS];
-    private final MessageDigest sha256 = Hasher.sha256();
+    private final MessageDigest sha256 = Algorithms.sha256();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Hash.BYTES]);
     /** The sums of the finished blocks. */
     private final UnsafeBuffer sums;

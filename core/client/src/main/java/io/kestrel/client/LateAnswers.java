@@ -1,8 +1,8 @@
 package io.kestrel.client;
 
+import io.kestrel.log.Algorithms;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 
 /**
@@ -80,7 +80,7 @@ final class LateAnswers {
 
     /** Returns where that message's record is, or -1. */
     private int find(long publisher, MessageCopy message) {
-        sha256 = sha256 == null ? newSha256() : sha256;
+        sha256 = sha256 == null ? Algorithms.sha256() : sha256;
         sha256.update(header.clear()
                 .putLong(publisher)
                 .putLong(message.seq)
@@ -129,13 +129,5 @@ final class LateAnswers {
 
     private int placeOf(long ordinal) {
         return WORDS * (int) ((ordinal - 1) & (chains.length - 1));
-    }
-
-    private static MessageDigest newSha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
     }
 }

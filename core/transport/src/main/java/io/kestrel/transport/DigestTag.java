@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import io.kestrel.log.Algorithms;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import org.agrona.DirectBuffer;
@@ -12,16 +13,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class DigestTag {
     private static final int DIGEST_BYTES = 32;
 
-    private final MessageDigest sha256;
+    private final MessageDigest sha256 = Algorithms.sha256();
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[0]);
-
-    public DigestTag() {
-        try {
-            sha256 = MessageDigest.getInstance("SHA-256");
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("this JDK lacks SHA-256", e);
-        }
-    }
 
     /**
      * As {@link Wire#authenticate}, for the open datagram, which starts at that offset and whose block has been read. The caller must read

@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import io.kestrel.log.Algorithms;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.AEADBadTagException;
@@ -20,16 +21,8 @@ public final class JdkAesGcm implements AesGcm {
 
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
-    private final Cipher cipher;
+    private final Cipher cipher = Algorithms.require(() -> Cipher.getInstance("AES/GCM/NoPadding"));
     private SecretKeySpec key;
-
-    public JdkAesGcm() {
-        try {
-            cipher = Cipher.getInstance("AES/GCM/NoPadding");
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("this JDK lacks AES-GCM", e);
-        }
-    }
 
     @Override
     public void setKey(byte[] bytes) {

@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import io.kestrel.log.Algorithms;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -7,7 +8,6 @@ import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Objects;
 import javax.crypto.Cipher;
-import javax.crypto.spec.SecretKeySpec;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 
@@ -67,12 +67,7 @@ final class PacketMac {
     }
 
     PacketMac(byte[] aesKey) {
-        try {
-            aes = Cipher.getInstance("AES/ECB/NoPadding");
-            aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(aesKey, "AES"));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("this JDK lacks AES", e);
-        }
+        aes = Algorithms.aes("ECB", Cipher.ENCRYPT_MODE, aesKey);
     }
 
     /** Leaves the tag in the scratch. */

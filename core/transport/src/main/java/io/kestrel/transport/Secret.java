@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import io.kestrel.log.Algorithms;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -17,7 +18,8 @@ public final class Secret {
     public static final int WRAPPED_BYTES = BYTES + Long.BYTES;
 
     /** Looking the algorithm up costs several times as much time and garbage as using it, and a handshake derives many secrets. */
-    private static final ThreadLocal<Mac> HMAC = ThreadLocal.withInitial(Secret::newHmac);
+    private static final ThreadLocal<Mac> HMAC =
+            ThreadLocal.withInitial(() -> Algorithms.require(() -> Mac.getInstance("HmacSHA256")));
 
     private final byte[] bytes;
 
@@ -74,39 +76,18 @@ public final class Secret {
         }
     }
 
-    private static Mac newHmac() {
-        try {
-            return Mac.getInstance("HmacSHA256");
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("this JDK lacks HMAC-SHA256", e);
-        }
-    }
-
     /** Encrypts another secret under this one, with AES Key Wrap (RFC 3394). */
     public byte[] wrap(Secret other) {
-        try {
-            return keyWrap(Cipher.ENCRYPT_MODE).doFinal(other.bytes);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
+        return Algorithms.require(
+                () -> Algorithms.aes("KW", Cipher.ENCRYPT_MODE, bytes).doFinal(other.bytes));
     }
 
     /** Null unless those bytes came from {@link #wrap} under this secret. */
     public Secret unwrap(byte[] wrapped) {
         try {
-            return new Secret(keyWrap(Cipher.DECRYPT_MODE).doFinal(wrapped));
+            return new Secret(Algorithms.aes("KW", Cipher.DECRYPT_MODE, bytes).doFinal(wrapped));
         } catch (GeneralSecurityException _) {
             return null;
-        }
-    }
-
-    private Cipher keyWrap(int mode) {
-        try {
-            Cipher cipher = Cipher.getInstance("AES/KW/NoPadding");
-            cipher.init(mode, new SecretKeySpec(bytes, "AES"));
-            return cipher;
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("this JDK lacks AES Key Wrap", e);
         }
     }
 

@@ -1,10 +1,10 @@
 package io.kestrel.server.runtime;
 
+import io.kestrel.log.Algorithms;
 import io.kestrel.transport.Secret;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import javax.crypto.Cipher;
-import javax.crypto.spec.SecretKeySpec;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A keyed code for two words: the first half of one AES block. It belongs to one thread, and allocates nothing. */
@@ -16,12 +16,7 @@ public final class BlockMac {
     private final UnsafeBuffer out = new UnsafeBuffer(new byte[BLOCK_BYTES]);
 
     public BlockMac(Secret secret) {
-        try {
-            aes = Cipher.getInstance("AES/ECB/NoPadding");
-            aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(HexFormat.of().parseHex(secret.toHex()), "AES"));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("this JDK lacks AES", e);
-        }
+        aes = Algorithms.aes("ECB", Cipher.ENCRYPT_MODE, HexFormat.of().parseHex(secret.toHex()));
     }
 
     public long of(long first, long second) {
