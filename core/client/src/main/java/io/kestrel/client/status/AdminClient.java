@@ -1,14 +1,11 @@
 package io.kestrel.client.status;
 
 import io.kestrel.client.Cluster;
-import io.kestrel.client.KestrelException;
 import io.kestrel.client.status.AdminChange.Verdict;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.SharedKey;
-import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AdminRequestEncoder;
 import io.kestrel.transport.wire.AdminStateDecoder;
@@ -22,13 +19,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.NanoClock;
 
 /**
  * Asks every member for an {@link AdminChange}, again and again, and whichever leads acts. Each also says how far it has got with an upgrade
  * or a change of the nodes' key, and lists its {@link OutdatedClient}s. It needs an admin key, and the present list of members.
  */
-public final class AdminClient implements AutoCloseable {
+public final class AdminClient extends ToolClient {
     private static final int LIST_IS_WHOLE = -1;
 
     /**
@@ -60,44 +56,22 @@ public final class AdminClient implements AutoCloseable {
         int skippedClients;
     }
 
-    private final NanoClock clock;
     private final Cluster cluster;
-    private final Key key;
     private final AdminChange change;
-    private final SharedKey sharedKey;
-    private final Socket socket;
-    private final Wire wire;
-    private final long nonce;
     private final Map<Integer, Exchange> exchanges = new HashMap<>();
     private final SortedMap<Integer, Report> reports = new TreeMap<>();
     private final Set<OutdatedClient> outdated = new TreeSet<>(OutdatedClient.ORDER);
     private Report ruling;
-    private long dueNs = Long.MIN_VALUE;
 
     public AdminClient(Host host, Network network, Cluster cluster, Key key, AdminChange change) {
-        if (!key.grant().mayAdminister()) {
-            throw new KestrelException("This needs an admin key; pass one with --key.");
-        }
-        this.clock = host.clock();
+        super(
+                host,
+                network,
+                requireAdmin(key, "This needs an admin key; pass one with --key."),
+                Math.min(cluster.settings().datagramBytes(), Wire.USUAL_DATAGRAM_BYTES));
         this.cluster = cluster;
-        this.key = key;
         this.change = change;
-        this.sharedKey = new SharedKey(key.write());
-        this.socket = network.open(0);
-        this.wire = new Wire(host, Math.min(cluster.settings().datagramBytes(), Wire.USUAL_DATAGRAM_BYTES));
-        this.nonce = host.random().nextLong();
         cluster.ids().forEach(id -> exchanges.put(id, new Exchange()));
-    }
-
-    /** The owner may sleep for {@link StatusClient#PATIENCE_NS} between polls. */
-    public int poll() {
-        int work = socket.receive(this::onDatagram);
-        if (clock.nanoTime() >= dueNs) {
-            dueNs = clock.nanoTime() + StatusClient.PATIENCE_NS;
-            cluster.ids().forEach(this::ask);
-        }
-        socket.flush();
-        return work;
     }
 
     /** The last report that had a leader's verdict. */
@@ -126,8 +100,8 @@ public final class AdminClient implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        socket.close();
+    void askAll(long nowNs) {
+        cluster.ids().forEach(this::ask);
     }
 
     private void ask(int node) {
@@ -151,7 +125,8 @@ public final class AdminClient implements AutoCloseable {
         wire.request(socket, cluster.peerAddress(node), sharedKey, clock.nanoTime());
     }
 
-    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+    @Override
+    void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         AdminStateDecoder in = new AdminStateDecoder();
         if (wire.open(buffer, offset, length) != AdminStateDecoder.TEMPLATE_ID
                 || wire.session() != nonce
@@ -185,6 +160,7 @@ public final class AdminClient implements AutoCloseable {
             }
             exchange.skippedClients = count == 0 ? LIST_IS_WHOLE : exchange.skippedClients + count;
             ask(in.node());
+            socket.flush();
         }
     }
 }

@@ -1,7 +1,6 @@
 package io.kestrel.client.status;
 
 import io.kestrel.client.Cluster;
-import io.kestrel.client.KestrelException;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.log.MemberChange;
 import io.kestrel.log.MemberChange.Verdict;
@@ -10,58 +9,32 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.SharedKey;
-import io.kestrel.transport.Socket;
-import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ChangeMembersEncoder;
 import io.kestrel.transport.wire.MembersDecoder;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.NanoClock;
 
 /**
  * Asks for one change of the members, again and again until a committed list has it. It asks every node, and whichever leads acts. It needs an admin key.
  */
-public final class MemberChangeClient implements AutoCloseable {
-    private final NanoClock clock;
+public final class MemberChangeClient extends ToolClient {
     private final MemberDirectory directory;
-    private final Key key;
     private final MemberChange change;
-    private final SharedKey sharedKey;
-    private final Socket socket;
-    private final Wire wire;
 
-    /** A node's ID is added to this, so an answer shows whose it is. */
-    private final long nonce;
-
+    /** A node's ID is added to the nonce, so an answer shows whose it is. */
     private final Map<Long, Long> challengeByNonce = new HashMap<>();
+
     private Verdict verdict = Verdict.NONE;
-    private long dueNs = Long.MIN_VALUE;
 
     public MemberChangeClient(Host host, Network network, Cluster cluster, Key key, MemberChange change) {
-        if (!key.grant().mayAdminister()) {
-            throw new KestrelException("Only an admin key may change the members; pass one with --key.");
-        }
-        this.clock = host.clock();
+        super(
+                host,
+                network,
+                requireAdmin(key, "Only an admin key may change the members; pass one with --key."),
+                cluster.settings().datagramBytes());
         this.directory = new MemberDirectory(host, cluster);
-        this.key = key;
         this.change = change;
-        this.sharedKey = new SharedKey(key.write());
-        this.socket = network.open(0);
-        this.wire = new Wire(host, cluster.settings().datagramBytes());
-        this.nonce = host.random().nextLong();
-    }
-
-    /** The owner may sleep for {@link StatusClient#PATIENCE_NS} between polls. */
-    public int poll() {
-        int work = socket.receive(this::onDatagram);
-        if (clock.nanoTime() >= dueNs && !isDone()) {
-            dueNs = clock.nanoTime() + StatusClient.PATIENCE_NS;
-            cluster().ids().forEach(this::ask);
-            socket.flush();
-        }
-        return work;
     }
 
     public boolean isDone() {
@@ -79,8 +52,10 @@ public final class MemberChangeClient implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        socket.close();
+    void askAll(long nowNs) {
+        if (!isDone()) {
+            cluster().ids().forEach(this::ask);
+        }
     }
 
     private void ask(int node) {
@@ -103,7 +78,8 @@ public final class MemberChangeClient implements AutoCloseable {
         wire.request(socket, cluster().peerAddress(node), sharedKey, clock.nanoTime());
     }
 
-    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+    @Override
+    void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         MembersDecoder in = new MembersDecoder();
         boolean isAnswer = wire.open(buffer, offset, length) == MembersDecoder.TEMPLATE_ID
                 && cluster().ids().stream().anyMatch(node -> wire.session() == nonce + node)

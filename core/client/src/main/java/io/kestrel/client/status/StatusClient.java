@@ -10,8 +10,6 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
-import io.kestrel.transport.SharedKey;
-import io.kestrel.transport.Socket;
 import io.kestrel.transport.VersionProbe;
 import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
@@ -26,14 +24,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.NanoClock;
 
 /** Asks every node for its state, again and again until closed. Only answers to this survey's own inquiry count. */
-public final class StatusClient implements AutoCloseable {
-    /** How long the owner may sleep between polls. */
-    public static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(20);
+public final class StatusClient extends ToolClient {
 
     /** The error message for when {@link #isKeyRevoked}. */
     public static final String REVOKED_MESSAGE = "A node turned this away, as " + Rejection.REVOKED.advice() + ".";
@@ -41,32 +35,20 @@ public final class StatusClient implements AutoCloseable {
     /** An answer is no longer than its inquiry, so without this a later release's longer block would push the last counters out. */
     private static final int SPARE_BYTES = 128;
 
-    private final NanoClock clock;
     private final MemberDirectory directory;
-    private final Key key;
-    private final SharedKey sharedKey;
-    private final Socket socket;
-    private final Wire wire;
-    private final long nonce;
     private final StateDecoder decoder = new StateDecoder();
     private final Map<Integer, NodeState> states = new TreeMap<>();
     private final Map<Integer, VersionProbe> probes = new TreeMap<>();
 
     private final int[] lagsMs = new int[MemberList.SLOTS];
-    private long dueNs = Long.MIN_VALUE;
     private NodeState confirmed;
     private long stampNs = Long.MIN_VALUE;
     private long stampedEnd = -1;
     private boolean isKeyRevoked;
 
     public StatusClient(Host host, Network network, Cluster cluster, Key key) {
-        this.clock = host.clock();
+        super(host, network, key, cluster.settings().datagramBytes());
         this.directory = new MemberDirectory(host, cluster);
-        this.key = key;
-        this.sharedKey = new SharedKey(key.write());
-        this.socket = network.open(0);
-        this.wire = new Wire(host, cluster.settings().datagramBytes());
-        this.nonce = host.random().nextLong();
     }
 
     /** With the latest members that any node has told of. */
@@ -74,35 +56,29 @@ public final class StatusClient implements AutoCloseable {
         return directory.cluster();
     }
 
-    public int poll() {
-        int work = socket.receive(this::onDatagram);
-        long nowNs = clock.nanoTime();
-        if (nowNs >= dueNs) {
-            dueNs = nowNs + PATIENCE_NS;
-            Grant grant = key.grant();
-            wire.begin(new InquiryEncoder())
-                    .clusterId(key.clusterId())
-                    .nonce(nonce)
-                    .stampNs(stampNs)
-                    .membersVersion(directory.committed().version())
-                    .keyId(grant.keyId())
-                    .role(grant.role().ordinal())
-                    .firstTopic(grant.readLimit().firstTopic())
-                    .endTopic(grant.readLimit().endTopic())
-                    .readFlags(grant.readLimit().flags())
-                    .isWriteLimited(Wire.flag(grant.writeLimit().isLimited()))
-                    .firstWriteTopic(grant.writeLimit().firstTopic())
-                    .lastWriteTopic(grant.writeLimit().lastTopic())
-                    .firstClient(grant.firstClient())
-                    .lastClient(grant.lastClient());
-            int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES + SPARE_BYTES;
-            int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());
-            wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
-            cluster().ids().forEach(node -> wire.request(socket, cluster().peerAddress(node), sharedKey, nowNs));
-            cluster().ids().forEach(node -> probe(node).onRequest(wire, nowNs));
-            socket.flush();
-        }
-        return work;
+    @Override
+    void askAll(long nowNs) {
+        Grant grant = key.grant();
+        wire.begin(new InquiryEncoder())
+                .clusterId(key.clusterId())
+                .nonce(nonce)
+                .stampNs(stampNs)
+                .membersVersion(directory.committed().version())
+                .keyId(grant.keyId())
+                .role(grant.role().ordinal())
+                .firstTopic(grant.readLimit().firstTopic())
+                .endTopic(grant.readLimit().endTopic())
+                .readFlags(grant.readLimit().flags())
+                .isWriteLimited(Wire.flag(grant.writeLimit().isLimited()))
+                .firstWriteTopic(grant.writeLimit().firstTopic())
+                .lastWriteTopic(grant.writeLimit().lastTopic())
+                .firstClient(grant.firstClient())
+                .lastClient(grant.lastClient());
+        int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES + SPARE_BYTES;
+        int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());
+        wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
+        cluster().ids().forEach(node -> wire.request(socket, cluster().peerAddress(node), sharedKey, nowNs));
+        cluster().ids().forEach(node -> probe(node).onRequest(wire, nowNs));
     }
 
     /** From the next poll on, also asks for the {@link #stampedEnd} of that time, in nanoseconds since 1970. */
@@ -140,17 +116,13 @@ public final class StatusClient implements AutoCloseable {
         return Duration.ofMillis(lagsMs[MemberList.slotOf(node)]);
     }
 
-    @Override
-    public void close() {
-        socket.close();
-    }
-
     private VersionProbe probe(int node) {
         return probes.computeIfAbsent(
                 node, _ -> new VersionProbe(cluster().laneAddress(node, 0), nonce + node, socket));
     }
 
-    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+    @Override
+    void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
         if (type == Wire.MALFORMED) {
             for (VersionProbe probe : probes.values()) {
