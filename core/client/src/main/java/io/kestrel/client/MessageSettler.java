@@ -10,19 +10,7 @@ import io.kestrel.transport.Request;
  * Takes the answer to the outbox's oldest request, a message. It tells the publisher's {@link SequenceWindow} what that
  * proves, removes the request, and only then reports the outcome, as the listener may offer or throw.
  */
-final class MessageSettler {
-    private final Outbox outbox;
-    private final Ring ring;
-    private final Credit credit;
-    private final LateAnswers lateAnswers;
-
-    MessageSettler(Outbox outbox, Ring ring, Credit credit, LateAnswers lateAnswers) {
-        this.outbox = outbox;
-        this.ring = ring;
-        this.credit = credit;
-        this.lateAnswers = lateAnswers;
-    }
-
+record MessageSettler(Outbox outbox, Ring ring, Credit credit, LateAnswers lateAnswers) {
     void settle(Publisher publisher, Answer kind, long value, long nowNs) {
         long at = outbox.first();
         long seq = Request.seq(ring, at);

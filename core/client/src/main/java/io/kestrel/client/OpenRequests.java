@@ -10,7 +10,7 @@ import io.kestrel.transport.Request;
 import org.agrona.concurrent.NanoClock;
 
 /** Writes the requests with which a connection's publishers ask for their client IDs, and acts on the answers. */
-final class OpenRequests {
+record OpenRequests(Outbox outbox, Ring ring, NanoClock clock, Grant grant, long timeoutNs, PublisherTable publishers) {
     private static final String TABLE_FULL = "the cluster has no room for another client ID; use one that it knows";
     private static final String ONLY_RESERVE_LEFT = TABLE_FULL + ", or try a key for at most "
             + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
@@ -22,22 +22,6 @@ final class OpenRequests {
     private static final String MAY_BE_FREED =
             "the publisher to resume had no message and is from before the cluster's version was raised, so a revocation may have"
                     + " freed its client ID for another; unless another publisher is to have it, open it anew with the client ID";
-
-    private final Outbox outbox;
-    private final Ring ring;
-    private final NanoClock clock;
-    private final Grant grant;
-    private final long timeoutNs;
-    private final PublisherTable publishers;
-
-    OpenRequests(Outbox outbox, Ring ring, NanoClock clock, Grant grant, long timeoutNs, PublisherTable publishers) {
-        this.publishers = publishers;
-        this.outbox = outbox;
-        this.ring = ring;
-        this.clock = clock;
-        this.grant = grant;
-        this.timeoutNs = timeoutNs;
-    }
 
     /** The caller must have found room in the outbox. */
     void add(Publisher publisher, long ticket) {

@@ -9,16 +9,8 @@ import org.agrona.MutableDirectBuffer;
  * latest of the times, and then how long before it each one is. A full table leaves 4 bytes for that, so it is a float, rounded
  * up: a holder may look older by one part in 8 million, and never newer.
  */
-final class OpeningTimes implements LogState {
+record OpeningTimes(ClientTable clients, CheckpointLimits limits) implements LogState {
     static final int ENTRY_BYTES = Float.BYTES;
-
-    private final ClientTable clients;
-    private final CheckpointLimits limits;
-
-    OpeningTimes(ClientTable clients, CheckpointLimits limits) {
-        this.clients = clients;
-        this.limits = limits;
-    }
 
     @Override
     public Section section() {

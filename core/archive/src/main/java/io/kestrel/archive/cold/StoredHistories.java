@@ -17,22 +17,12 @@ import org.agrona.concurrent.UnsafeBuffer;
  * A store's records of the histories that have used it. Each history after the first writes one record, under its own ID, and
  * changes no other's. Which of them owns the store is in the {@link StoreIdentity}. Every call waits for the store.
  */
-public final class StoredHistories {
+public record StoredHistories(Store store, Geometry geometry, Memory memory) {
     /** File format 1 kept only the latest history, in this object. That history owns a store whose identity states no owner. */
     public static final String FORMAT_1_RECORD = "history";
 
     private static final String FOLDER = "histories/";
     private static final String CONTESTED = ".contested";
-
-    private final Store store;
-    private final Geometry geometry;
-    private final Memory memory;
-
-    public StoredHistories(Store store, Geometry geometry, Memory memory) {
-        this.store = store;
-        this.geometry = geometry;
-        this.memory = memory;
-    }
 
     /** The store holds more of the stream than the loss was accepted on, and has not been told of that loss. */
     public static final class OverlookedStream extends UncheckedIOException {

@@ -13,13 +13,7 @@ import io.kestrel.server.retention.LogPrefix;
  * was, so the peers of a sound stream can still outvote this node. The prefix need not be committed, as nodes may need
  * a seal before they can commit. It belongs to the thread of its {@link RangeHasher}.
  */
-final class PrefixCheck {
-    private final RangeHasher hasher;
-
-    PrefixCheck(RangeHasher hasher) {
-        this.hasher = hasher;
-    }
-
+record PrefixCheck(RangeHasher hasher) {
     /** This log's longest prefix up to that position, or {@link LogPrefix#NONE} if its last stride cannot be read. */
     LogPrefix upTo(long position) {
         long end = Math.min(position, hasher.end());

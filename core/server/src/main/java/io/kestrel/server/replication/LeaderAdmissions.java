@@ -12,24 +12,12 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.HeartbeatEncoder;
 import io.kestrel.transport.wire.ReportDecoder;
 
-/** A leader's part in admitting nodes, itself included: it numbers each admission, and passes on what the {@link Quorum} rules. */
-final class LeaderAdmissions {
-
-    private final NodeContext node;
-    private final Replica replica;
-    private final Election election;
-    private final Quorum quorum;
-    private final Runnable onNumbered;
-
-    /** @param onNumbered asks for an early heartbeat, which carries the new number */
-    LeaderAdmissions(NodeContext node, Replica replica, Election election, Quorum quorum, Runnable onNumbered) {
-        this.node = node;
-        this.replica = replica;
-        this.election = election;
-        this.quorum = quorum;
-        this.onNumbered = onNumbered;
-    }
-
+/**
+ * A leader's part in admitting nodes, itself included: it numbers each admission, and passes on what the {@link Quorum} rules.
+ *
+ * @param onNumbered asks for an early heartbeat, which carries the new number
+ */
+record LeaderAdmissions(NodeContext node, Replica replica, Election election, Quorum quorum, Runnable onNumbered) {
     /** A claim of good standing counts only under the node's latest admission. */
     boolean showsStanding(ReportDecoder report) {
         return report.standing() != 0

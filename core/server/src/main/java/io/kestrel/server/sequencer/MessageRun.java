@@ -13,17 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * The sequencer's inner loop. It appends a run of ordinary requests: new messages, each the next of a client ID that a single
  * publisher holds. It stops at anything else, which is left to the {@link RequestProcessor}.
  */
-final class MessageRun {
-    private final ClientTable clients;
-    private final Appender appender;
-    private final long history;
-
-    MessageRun(ClientTable clients, Appender appender, long history) {
-        this.clients = clients;
-        this.appender = appender;
-        this.history = history;
-    }
-
+record MessageRun(ClientTable clients, Appender appender, long history) {
     /**
      * Appends the run that starts at {@code start} to the open batch, as adjacent frames, and returns how many messages it had.
      *
