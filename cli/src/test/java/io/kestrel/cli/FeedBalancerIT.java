@@ -14,6 +14,7 @@ import io.kestrel.server.relay.Relay;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.KnownMembers;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -147,6 +148,7 @@ class FeedBalancerIT {
                 host.threads(),
                 host.resolver(),
                 host.locator(),
+                new KnownMembers(),
                 host.encryption());
     }
 

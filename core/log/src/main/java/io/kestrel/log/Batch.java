@@ -130,11 +130,6 @@ public final class Batch {
         return type() == Frame.TOPIC_MESSAGE ? buffer.getLong(payloadOffset()) : Topic.NONE;
     }
 
-    /** How much of the current frame's payload is its topic. */
-    public int topicBytes() {
-        return type() == Frame.TOPIC_MESSAGE ? Topic.BYTES : 0;
-    }
-
     public int client() {
         return Frame.client(buffer, frame);
     }

@@ -34,33 +34,6 @@ public record Host(
         ToLongFunction<String> locator,
         KnownMembers knownMembers,
         Encryption encryption) {
-    /** For a program that has learned of no members yet. */
-    public Host(
-            NanoClock clock,
-            NanoClock bootClock,
-            Supplier<NanoClock> ticks,
-            EpochNanoClock wallClock,
-            RandomGenerator random,
-            Memory memory,
-            Supplier<Network> networks,
-            Threads threads,
-            LongUnaryOperator resolver,
-            ToLongFunction<String> locator,
-            Encryption encryption) {
-        this(
-                clock,
-                bootClock,
-                ticks,
-                wallClock,
-                random,
-                memory,
-                networks,
-                threads,
-                resolver,
-                locator,
-                new KnownMembers(),
-                encryption);
-    }
 
     /** For a world without host names, sleep or further threads. */
     public Host(
@@ -82,6 +55,7 @@ public record Host(
                 },
                 LongUnaryOperator.identity(),
                 Address::parse,
+                new KnownMembers(),
                 new Encryption(JdkAesGcm::new, () -> random.nextLong()));
     }
 

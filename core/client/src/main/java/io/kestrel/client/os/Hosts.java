@@ -8,6 +8,7 @@ import io.kestrel.transport.Address;
 import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Impairment;
+import io.kestrel.transport.KnownMembers;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.os.ForwardingNetwork;
 import io.kestrel.transport.os.ImpairedNetwork;
@@ -62,6 +63,7 @@ public final class Hosts {
                 WorkerThread::start,
                 names::current,
                 text -> names.address(Endpoint.parse(text)),
+                new KnownMembers(),
                 new Encryption(Libcrypto::newCipher, random::nextLong));
     }
 

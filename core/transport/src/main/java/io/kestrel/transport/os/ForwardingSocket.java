@@ -22,7 +22,7 @@ public abstract class ForwardingSocket implements Socket {
     }
 
     @Override
-    public final void flush() {
+    public void flush() {
         socket.flush();
     }
 

@@ -96,19 +96,18 @@ public final class ImpairedNetwork extends ForwardingNetwork {
         return share > 0 && random.nextDouble() < share;
     }
 
-    private final class ImpairedSocket implements Socket {
+    private final class ImpairedSocket extends ForwardingSocket {
         private final int id;
-        private final Socket socket;
 
         ImpairedSocket(int id, Socket socket) {
+            super(socket);
             this.id = id;
-            this.socket = socket;
         }
 
         @Override
         public int receive(Listener listener) {
             sendWhatIsDue();
-            return socket.receive(listener);
+            return super.receive(listener);
         }
 
         @Override
@@ -122,7 +121,7 @@ public final class ImpairedNetwork extends ForwardingNetwork {
                 } else if (delayNs > 0 || !delayed.isEmpty()) {
                     hold(delayed, delayNs, to, buffer, offset, length);
                 } else {
-                    socket.send(to, buffer, offset, length);
+                    super.send(to, buffer, offset, length);
                 }
             }
         }
@@ -130,24 +129,14 @@ public final class ImpairedNetwork extends ForwardingNetwork {
         @Override
         public void flush() {
             sendWhatIsDue();
-            socket.flush();
-        }
-
-        @Override
-        public int drops() {
-            return socket.drops();
-        }
-
-        @Override
-        public long address() {
-            return socket.address();
+            super.flush();
         }
 
         @Override
         public void close() {
             sendWhatIsDue();
             sockets.remove(id);
-            socket.close();
+            super.close();
         }
 
         private void hold(DelayLine line, long delayNs, long to, DirectBuffer buffer, int offset, int length) {

@@ -2,6 +2,7 @@ package io.kestrel.sim.world;
 
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.KnownMembers;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ public final class Program {
                 (worker, _, onFailure) -> startThread(worker, onFailure),
                 address -> address,
                 Address::parse,
+                new KnownMembers(),
                 world.ciphers.newEncryption(stream("salts")));
     }
 
