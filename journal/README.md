@@ -119,6 +119,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Margins on a slow store](slow-store-margins.md)
 - [The upload lease went to nodes that read the store slowly](upload-lease-and-slow-readers.md)
 - [Simplifying the cold tier: what could go, and why the lease stayed](simplifying-the-cold-tier.md)
+- [The size of core: what refactoring could remove, and what the rest is](the-size-of-core.md)
 - [Who may change the cold store](store-ownership.md)
 - [Signed indexes in the cold tier](signed-cold-indexes.md)
 - [Backups, restores, and the unfinished segment](backup-and-restore.md)
