@@ -35,3 +35,8 @@ So on a host that stalls for over a second in all, the session can still rightly
 | A feed from nodes of 0.2.0 | The right sentence existed, but needed every source to be old, and a feed's own relay never is. | Relays do not count, as none can look for a client's number. If a node is silent, the sentence comes with the timeout. |
 | A service's key cannot publish | The copy started, and failed later in `join`. | `start` and `promote` throw. A copy that only compares may still have such a key. |
 | `load` reads less than `save` wrote | Unnoticed, unless an output showed it. | `checkReplay` fails. A real copy does not mind, as a later version may rightly skip the end of an earlier one's snapshot. |
+
+## End of Session in tshark
+
+[The first capture](moldudp64.md#figures) had none. A capture of `MoldIT`'s unicast lines, through loss, a relay's death, a fail-over and an accepted loss, had 1,167 packets.
+tshark decoded them as 863 of messages, 182 requests, 108 heartbeats and 14 of End of Session, and called none malformed. No test runs tshark.
