@@ -73,6 +73,11 @@ public final class StallBreaker implements Store {
         return store.isMounted();
     }
 
+    @Override
+    public <T> T pinned(Supplier<T> calls) {
+        return store.pinned(calls);
+    }
+
     private void watchChange(Runnable call) {
         Object _ = watch(() -> {
             call.run();

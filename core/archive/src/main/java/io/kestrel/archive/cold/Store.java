@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -77,6 +78,22 @@ public interface Store extends AutoCloseable {
     /** Whether another store can take this one's place between two calls, as the folder under a mount does when the mount goes. */
     default boolean isMounted() {
         return false;
+    }
+
+    /**
+     * Runs those calls, and has all that this thread makes to this store meanwhile reach one folder, or fail. So a write cannot land in
+     * a bare mount point after a check that the mount had passed. It does not block by itself, and may be nested.
+     */
+    default <T> T pinned(Supplier<T> calls) {
+        return calls.get();
+    }
+
+    /** As {@link #pinned}, with no result. */
+    default void runPinned(Runnable calls) {
+        Object _ = pinned(() -> {
+            calls.run();
+            return null;
+        });
     }
 
     /** Whether calls have lately only hung. It does not block, and only a {@link StallBreaker} can tell. */

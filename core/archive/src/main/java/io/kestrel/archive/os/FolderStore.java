@@ -22,11 +22,17 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A cold tier in a folder that every node sees, such as a network mount. The root is never created here: if it is
  * missing the mount is, and that is an outage, not an empty store.
+ *
+ * <p>Every call goes through a descriptor of the root, which stays with its file system whatever becomes of the root's name. A node
+ * holds one for a call, or while it is {@link #pinned}. A tool holds one until it ends, so all its steps see one folder.
  */
 public final class FolderStore implements Store {
     private static final int DONT_NEED = 4;
@@ -37,23 +43,85 @@ public final class FolderStore implements Store {
     private static final LibcFunction FADVISE = LibcFunction.named("posix_fadvise");
 
     private final Path root;
-    private final Path folder;
+    private final String prefix;
     private final String draftSuffix;
+    private final ScopedValue<OpenFolder> pin = ScopedValue.newInstance();
 
-    /** @param writer tells this process's unfinished files from another node's */
+    /** Null in a node. */
+    private final OpenFolder toolsPin;
+
+    /** @param writer tells this process's unfinished files from another node's; negative for a tool */
     public FolderStore(Path root, String prefix, int writer) {
         this.root = root;
-        this.folder = root.resolve(prefix);
+        this.prefix = prefix;
         this.draftSuffix = "-" + writer + ".partial";
+        this.toolsPin = writer < 0 ? new OpenFolder(root) : null;
+    }
+
+    @Override
+    public <T> T pinned(Supplier<T> calls) {
+        if (pin.isBound() || toolsPin != null) {
+            return calls.get();
+        }
+        try (OpenFolder opened = new OpenFolder(root)) {
+            return ScopedValue.where(pin, opened).call(calls::get);
+        }
     }
 
     @Override
     public void put(String name, UnsafeBuffer from, int length) {
+        change(folder -> put(folder, name, from, length));
+    }
+
+    @Override
+    public int get(String name, long offset, UnsafeBuffer into, int length) {
+        Objects.checkFromIndexSize(0, length, into.capacity());
+        return inFolder(folder -> get(folder.resolve(name), offset, into, length));
+    }
+
+    @Override
+    public List<String> list(String after, int limit) {
+        return inFolder(folder -> list(folder, after, limit));
+    }
+
+    @Override
+    public void delete(String name) {
+        change(folder -> delete(folder.resolve(name)));
+    }
+
+    @Override
+    public String location() {
+        return root.toString();
+    }
+
+    @Override
+    public boolean isMounted() {
+        return true;
+    }
+
+    @Override
+    public void close() {
+        if (toolsPin != null) {
+            toolsPin.close();
+        }
+    }
+
+    private <T> T inFolder(Function<Path, T> call) {
+        return pinned(() -> (toolsPin != null ? toolsPin : pin.get()).apply(opened -> call.apply(opened.resolve(prefix))));
+    }
+
+    private void change(Consumer<Path> call) {
+        Object _ = inFolder(folder -> {
+            call.accept(folder);
+            return null;
+        });
+    }
+
+    private void put(Path folder, String name, UnsafeBuffer from, int length) {
         Path path = folder.resolve(name);
         // It sorts before the index, so what a crash leaves goes when its segment expires.
         Path draft = folder.resolve(name.replaceFirst("\\.", ".-") + draftSuffix);
         try {
-            requireRoot();
             FolderDisk.makeDurably(path.getParent());
             Files.deleteIfExists(draft);
             try {
@@ -70,13 +138,9 @@ public final class FolderStore implements Store {
         }
     }
 
-    @Override
-    public int get(String name, long offset, UnsafeBuffer into, int length) {
-        Objects.checkFromIndexSize(0, length, into.capacity());
-        Path path = folder.resolve(name);
+    private static int get(Path path, long offset, UnsafeBuffer into, int length) {
         int descriptor = openUncached(path);
         if (descriptor == -Descriptors.ENOENT) {
-            requireRoot();
             return MISSING;
         }
         FolderDisk.requireOpen(descriptor, path);
@@ -95,9 +159,7 @@ public final class FolderStore implements Store {
         }
     }
 
-    @Override
-    public List<String> list(String after, int limit) {
-        requireRoot();
+    private static List<String> list(Path folder, String after, int limit) {
         List<String> names = new ArrayList<>();
         for (Path subfolder : entries(folder)) {
             String prefix = subfolder.getFileName() + "/";
@@ -113,14 +175,7 @@ public final class FolderStore implements Store {
         return names;
     }
 
-    @Override
-    public String location() {
-        return root.toString();
-    }
-
-    @Override
-    public void delete(String name) {
-        Path path = folder.resolve(name);
+    private static void delete(Path path) {
         try {
             if (Files.deleteIfExists(path)) {
                 syncUnlessRemoved(path.getParent());
@@ -134,11 +189,6 @@ public final class FolderStore implements Store {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + path + ": " + e, e);
         }
-    }
-
-    @Override
-    public boolean isMounted() {
-        return true;
     }
 
     /**
@@ -181,15 +231,8 @@ public final class FolderStore implements Store {
         }
     }
 
-    private void requireRoot() {
-        if (FileKind.of(root) != FileKind.FOLDER) {
-            String message = "the cold store " + root + " is not there; mount or create it";
-            throw new UncheckedIOException(message, new IOException(message));
-        }
-    }
-
     /** Another node may have removed the subfolder, with its last object. */
-    private void syncUnlessRemoved(Path subfolder) {
+    private static void syncUnlessRemoved(Path subfolder) {
         try {
             FolderDisk.sync(subfolder);
         } catch (UncheckedIOException e) {

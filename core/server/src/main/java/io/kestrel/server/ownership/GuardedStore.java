@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * A node's way to one store. Every call fails, as in an outage, unless the store has this stream's {@link StoreIdentity}.
  *
  * <p>The identity is read at the first call, after a refusal, with each listing, and before each batch of deletions. A mount can go at
- * any time, so there it is also read before each write or deletion, and after each answer that an object is absent. A read that finds
+ * any time, so there it is also read before each write or deletion, and after each answer that an object is absent. A call and its
+ * check are {@linkplain Store#pinned pinned} to one folder. A read that finds
  * its object needs only the last check, as the object speaks for itself; but no local copy goes for it before another {@link #check}.
  *
  * <p>An index with this node's seal shows whose store it is. Such a store gets an identity if it never had one, and gets it
@@ -122,6 +123,10 @@ final class GuardedStore implements Store {
 
     /** Returns false if the store has no identity and none is expected yet. Throws if it is not this stream's present store. */
     boolean check() {
+        return store.pinned(this::checkIdentity);
+    }
+
+    private boolean checkIdentity() {
         if (lastingObjection != null) {
             throw refusal(lastingObjection);
         }
@@ -144,15 +149,18 @@ final class GuardedStore implements Store {
     @Override
     public void put(String name, UnsafeBuffer from, int length) {
         guard.requireClearance(name, guard.mayWrite());
+        store.runPinned(() -> {
         if ((store.isMounted() || !passedLastCheck || identity == null) && !check()) {
             requireOwnSeal();
             adoptBySeal();
         }
         store.put(name, from, length);
+        });
     }
 
     @Override
     public int get(String name, long offset, UnsafeBuffer into, int length) {
+        return store.pinned(() -> {
         if (!passedLastCheck) {
             check();
         }
@@ -161,10 +169,15 @@ final class GuardedStore implements Store {
             check();
         }
         return count;
+        });
     }
 
     @Override
     public List<String> list(String after, int limit) {
+        return store.pinned(() -> listAndCheck(after, limit));
+    }
+
+    private List<String> listAndCheck(String after, int limit) {
         if (!passedLastCheck) {
             check();
         }
@@ -184,8 +197,10 @@ final class GuardedStore implements Store {
 
     @Override
     public void delete(String name) {
+        store.runPinned(() -> {
         requireMayDelete(name);
         store.delete(name);
+        });
     }
 
     @Override

@@ -165,27 +165,27 @@ final class StoreAdoption {
     }
 
     private void adopt(List<GuardedStore> waiting, long knownGeneration) {
-        Memory memory = node.host().memory();
-        for (GuardedStore guarded : waiting) {
-            StoreIdentity claim = guarded.pendingClaim();
-            // A peer may have come first, or an operator may have claimed the store again.
-            boolean isUnchanged = Objects.equals(claim, StoreIdentity.readFrom(guarded.store, memory));
-            if (isUnchanged && (claim != null || knownGeneration == 0)) {
-                StoreIdentity identity = claim == null
-                        ? guard.firstIdentity(StoreIdentity.CLAIMANT, probe)
-                        : claim.completed(guard.streamId(), guard.history().id(), generationOf(claim, knownGeneration));
-                identity.writeTo(guarded.store, memory);
-                LOG.info(
-                        "The cold store {} is this cluster's, in generation {}",
-                        guarded.location(),
-                        identity.generation());
-            }
-        }
-        // If a mount has just gone, its identity is in the bare mount point, and the probes must stay.
-        boolean isDone = stores.stream().allMatch(GuardedStore::check) && GuardedStore.sumOfProbes(waiting) == probe;
+        waiting.forEach(guarded -> guarded.store.runPinned(() -> writeIdentity(guarded, waiting, knownGeneration)));
+        boolean isDone = stores.stream().allMatch(GuardedStore::check);
         clearIfAdoptedByOwnProbe();
         if (isDone) {
             waiting.forEach(guarded -> guarded.store.delete(StoreProbe.NAME));
+        }
+    }
+
+    /** The probes are read again, to show that the pinned folder is the one that the majority has seen. */
+    private void writeIdentity(GuardedStore guarded, List<GuardedStore> waiting, long knownGeneration) {
+        Memory memory = node.host().memory();
+        StoreIdentity claim = guarded.pendingClaim();
+        // A peer may have come first, or an operator may have claimed the store again.
+        boolean isUnchanged = GuardedStore.sumOfProbes(waiting) == probe
+                && Objects.equals(claim, StoreIdentity.readFrom(guarded.store, memory));
+        if (isUnchanged && (claim != null || knownGeneration == 0)) {
+            StoreIdentity identity = claim == null
+                    ? guard.firstIdentity(StoreIdentity.CLAIMANT, probe)
+                    : claim.completed(guard.streamId(), guard.history().id(), generationOf(claim, knownGeneration));
+            identity.writeTo(guarded.store, memory);
+            LOG.info("The cold store {} is this cluster's, in generation {}", guarded.location(), identity.generation());
         }
     }
 

@@ -225,13 +225,12 @@ public final class StoreGuard {
             StoreIdentity identity = guarded.identity();
             boolean isUnstated =
                     identity != null && !identity.isPending() && identity.owner() == StoreIdentity.UNSTATED;
-            if (owns
-                    && own != 0
-                    && isUnstated
-                    && mayWrite()
-                    && guarded.check()
-                    && identity.equals(guarded.identity())) {
-                identity.ownedBy(own, own).writeTo(guarded.store, node.host().memory());
+            if (owns && own != 0 && isUnstated && mayWrite()) {
+                guarded.store.runPinned(() -> {
+                    if (guarded.check() && identity.equals(guarded.identity())) {
+                        identity.ownedBy(own, own).writeTo(guarded.store, node.host().memory());
+                    }
+                });
             }
             ownsAll &= owns;
         }

@@ -112,7 +112,7 @@ public final class StoreInUseCheck {
 
                 answer(isUnreadable);
             } else if (node.isVoter()) {
-                stores.each(copy -> sign(copy.forRollCall()));
+                stores.each(copy -> copy.store.runPinned(() -> sign(copy.forRollCall())));
             }
         } catch (UncheckedIOException e) {
             LOG.debug("The object {} will be tried again: {}", name, e.getMessage());

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -201,6 +202,11 @@ public final class Bucket {
         return objects;
     }
 
+    /** The names of what has been written to any host's bare mount point, and is still there. */
+    public List<String> strays() {
+        return mountPoints.values().stream().flatMap(folder -> folder.keySet().stream()).sorted().toList();
+    }
+
     /** How many calls have been made so far by the threads whose names match that pattern. A process that is starting has the empty name. */
     public long calls(String threads) {
         return callsByThread.entrySet().stream()
@@ -216,6 +222,7 @@ public final class Bucket {
     private final class Client implements Store {
         private final Program program;
         private final RandomStream random;
+        private final Map<Task, Map<String, byte[]>> pins = new HashMap<>();
 
         Client(Program program) {
             this.program = program;
@@ -313,7 +320,30 @@ public final class Bucket {
             return isMounted;
         }
 
+        @Override
+        public <T> T pinned(Supplier<T> calls) {
+            Task caller = world.running;
+            if (pins.putIfAbsent(caller, inPlace()) != null) {
+                return calls.get();
+            }
+            try {
+                return calls.get();
+            } finally {
+                pins.remove(caller);
+            }
+        }
+
+        /** A descriptor fails once its mount has been forced off, and one of the bare mount point outlasts the mount's return. */
+        @SuppressWarnings("ReferenceEquality")
         private Map<String, byte[]> seen() {
+            Map<String, byte[]> pinned = pins.get(world.running);
+            if (pinned == objects && isUnmounted.test(program.machine)) {
+                throw new UncheckedIOException("the mount has gone", new IOException());
+            }
+            return pinned != null ? pinned : inPlace();
+        }
+
+        private Map<String, byte[]> inPlace() {
             return isUnmounted.test(program.machine)
                     ? mountPoints.computeIfAbsent(program.machine, _ -> new TreeMap<>())
                     : objects;
