@@ -85,6 +85,24 @@ class BackupIT {
         }
     }
 
+    /** As after a lazy unmount, the name comes to lead to an empty folder. */
+    @Test
+    void backupWhoseMountGoesLeavesNothingUnderItAndSaysSo(@TempDir Path elsewhere) throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.started(1)) {
+            publish(cluster, 2, 60);
+            Run backup = cluster.run("backup", "--to", folder, "--parallel=1");
+            Run.until("it is under way", () -> Files.exists(inBackup(cluster, Index.name(Tampering.SEGMENT))));
+            backup.signal("STOP");
+            Path gone = Files.move(folder, elsewhere.resolve("gone"));
+            Files.createDirectory(folder);
+            backup.signal("CONT");
+
+            backup.failsWith(1, "is no longer the folder in which the backup began");
+            assertThat(folder).isEmptyDirectory();
+            cluster.run("verify", "--backup", gone).succeeds();
+        }
+    }
+
     @Test
     @AsInProduction
     void dayThatIsSealedWhileTheUploaderDiesIsRestoredFromTheBucketAlone() throws IOException {

@@ -20,6 +20,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -120,6 +121,10 @@ public final class BackupCommand implements Runnable {
                 Store target = ColdStores.openFolder(cluster, to);
                 Store coldTier = ColdStores.open(cluster, -1);
                 ProgressLine line = ProgressLine.alsoInLogs()) {
+            // The store keeps to the folder of its first call. The snapshots go by its name, so that is checked at the
+            // end.
+            Object place = place();
+            List<String> _ = target.list(1);
             snapshots.forEach(folder -> SnapshotBackup.copyNewest(folder, to.resolve("snapshots")));
             Backup backup = new Backup(
                     () -> Hosts.of(cluster),
@@ -127,10 +132,15 @@ public final class BackupCommand implements Runnable {
                     new BackupStore(target, cluster, host.memory()),
                     coldTier,
                     timeout.toNanos());
-            return backup.run(
+            Backup.Result result = backup.run(
                     from == null ? OptionalLong.empty() : OptionalLong.of(from),
                     this::inParallel,
                     new AuditProgress(line, "position"));
+            if (!place.equals(place())) {
+                throw new KestrelException(
+                        to + " is no longer the folder in which the backup began; mount it, and run the backup again.");
+            }
+            return result;
         } catch (Finding finding) {
             throw new KestrelException(
                     "The backup fails its check at position " + finding.position() + ": " + finding.getMessage()
@@ -155,6 +165,10 @@ public final class BackupCommand implements Runnable {
             throw new KestrelException("Another backup to " + to + " is running; wait for it to end.");
         }
         return channel;
+    }
+
+    private Object place() throws IOException {
+        return Files.readAttributes(to, BasicFileAttributes.class).fileKey();
     }
 
     private void inParallel(Runnable work) {

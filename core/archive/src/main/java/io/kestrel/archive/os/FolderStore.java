@@ -107,7 +107,8 @@ public final class FolderStore implements Store {
     }
 
     private <T> T inFolder(Function<Path, T> call) {
-        return pinned(() -> (toolsPin != null ? toolsPin : pin.get()).apply(opened -> call.apply(opened.resolve(prefix))));
+        return pinned(
+                () -> (toolsPin != null ? toolsPin : pin.get()).apply(opened -> call.apply(opened.resolve(prefix))));
     }
 
     private void change(Consumer<Path> call) {

@@ -26,7 +26,8 @@ final class OpenFolder implements AutoCloseable {
         try {
             return call.apply(opened);
         } catch (UncheckedIOException e) {
-            var named = new UncheckedIOException(e.getMessage().replace(opened.toString(), root.toString()), e.getCause());
+            var named =
+                    new UncheckedIOException(e.getMessage().replace(opened.toString(), root.toString()), e.getCause());
             throw e instanceof Disk.CannotOpen ? new Disk.CannotOpen(named) : named;
         }
     }

@@ -101,7 +101,10 @@ class FolderStoreTest {
 
     /** As after a lazy unmount, the name then leads to an empty folder. */
     private static void unmount(Path mountPoint) {
-        assertThat(mountPoint.toFile().renameTo(mountPoint.resolveSibling("gone").toFile())).isTrue();
+        assertThat(mountPoint
+                        .toFile()
+                        .renameTo(mountPoint.resolveSibling("gone").toFile()))
+                .isTrue();
         assertThat(mountPoint.toFile().mkdir()).isTrue();
     }
 

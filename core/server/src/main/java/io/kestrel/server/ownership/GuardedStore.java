@@ -150,25 +150,25 @@ final class GuardedStore implements Store {
     public void put(String name, UnsafeBuffer from, int length) {
         guard.requireClearance(name, guard.mayWrite());
         store.runPinned(() -> {
-        if ((store.isMounted() || !passedLastCheck || identity == null) && !check()) {
-            requireOwnSeal();
-            adoptBySeal();
-        }
-        store.put(name, from, length);
+            if ((store.isMounted() || !passedLastCheck || identity == null) && !check()) {
+                requireOwnSeal();
+                adoptBySeal();
+            }
+            store.put(name, from, length);
         });
     }
 
     @Override
     public int get(String name, long offset, UnsafeBuffer into, int length) {
         return store.pinned(() -> {
-        if (!passedLastCheck) {
-            check();
-        }
-        int count = store.get(name, offset, into, length);
-        if (count == MISSING && store.isMounted()) {
-            check();
-        }
-        return count;
+            if (!passedLastCheck) {
+                check();
+            }
+            int count = store.get(name, offset, into, length);
+            if (count == MISSING && store.isMounted()) {
+                check();
+            }
+            return count;
         });
     }
 
@@ -198,8 +198,8 @@ final class GuardedStore implements Store {
     @Override
     public void delete(String name) {
         store.runPinned(() -> {
-        requireMayDelete(name);
-        store.delete(name);
+            requireMayDelete(name);
+            store.delete(name);
         });
     }
 

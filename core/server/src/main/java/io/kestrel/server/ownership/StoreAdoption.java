@@ -185,7 +185,8 @@ final class StoreAdoption {
                     ? guard.firstIdentity(StoreIdentity.CLAIMANT, probe)
                     : claim.completed(guard.streamId(), guard.history().id(), generationOf(claim, knownGeneration));
             identity.writeTo(guarded.store, memory);
-            LOG.info("The cold store {} is this cluster's, in generation {}", guarded.location(), identity.generation());
+            LOG.info(
+                    "The cold store {} is this cluster's, in generation {}", guarded.location(), identity.generation());
         }
     }
 

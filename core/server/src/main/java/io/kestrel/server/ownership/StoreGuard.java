@@ -228,7 +228,8 @@ public final class StoreGuard {
             if (owns && own != 0 && isUnstated && mayWrite()) {
                 guarded.store.runPinned(() -> {
                     if (guarded.check() && identity.equals(guarded.identity())) {
-                        identity.ownedBy(own, own).writeTo(guarded.store, node.host().memory());
+                        identity.ownedBy(own, own)
+                                .writeTo(guarded.store, node.host().memory());
                     }
                 });
             }

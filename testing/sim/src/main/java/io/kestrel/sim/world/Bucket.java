@@ -204,7 +204,10 @@ public final class Bucket {
 
     /** The names of what has been written to any host's bare mount point, and is still there. */
     public List<String> strays() {
-        return mountPoints.values().stream().flatMap(folder -> folder.keySet().stream()).sorted().toList();
+        return mountPoints.values().stream()
+                .flatMap(folder -> folder.keySet().stream())
+                .sorted()
+                .toList();
     }
 
     /** How many calls have been made so far by the threads whose names match that pattern. A process that is starting has the empty name. */
