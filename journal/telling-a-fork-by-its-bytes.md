@@ -37,7 +37,8 @@ and nothing could be committed without them. Equal checksums show one log whethe
 
 ## Every place where another's word costs committed bytes
 
-We listed each call that deletes, overwrites, cuts or condemns, and asked whose word it rests on. Orders to expire, size limits and the stream's start have their own entry.
+We listed each call that deletes, overwrites, cuts or condemns, and asked whose word it rests on. Orders to expire, size limits and the stream's start have [their own entry](expiry-in-the-log.md).
+We made the list again about 400 commits later, from every call in `core` that deletes, renames or writes a file or an object. One row was wrong and five were missing, of which one hid a loss.
 
 | place | whose word | why a fork cannot use it |
 |---|---|---|
@@ -58,7 +59,12 @@ We listed each call that deletes, overwrites, cuts or condemns, and asked whose 
 | A segment is recycled (`RecyclingCheck`) | the store's | The index must bear the node's own seal, or match its bytes. This was only as sound as the seals. |
 | The log grows backwards (`Backfill`) | one peer's | It only adds, and only what the chain joins to the log. |
 | An object is replaced (`SegmentCopier`) | a node's | Only a damaged one. One with another seal stays if any node has signed it. |
-| The store's pieces of a tail are deleted (`StoredTail`) | a node's | Once a longer piece or the whole segment is stored. Old copies write nothing there until they have compared their log with the store (`ColdTierCheck`). We read this and did not test it again. |
+| The store's pieces of a tail are deleted (`StoredTail`) | a node's | **Changed:** only after their bytes have been compared, or they have expired and the segments before them have gone. We had relied on `ColdTierCheck`, which a longer fork passes ([loss-990](bugs/loss-990-a-fork-expired-the-true-streams-objects.md)). |
+| Objects expire from the store (`ColdExpiry`) | the log's order, or a majority's retention | **Changed:** the voters must not have sealed them otherwise (`DeletionCheck`). This row was missing ([loss-990](bugs/loss-990-a-fork-expired-the-true-streams-objects.md)). |
+| A segment expires from the disk by age (`Retention`, `MajorityRetention`) | a majority's | A `retention` that is shorter than the node's own needs the prefix. |
+| A full node takes an order (`ExpiryExchange`) | the leader's | Only as far as the leader's seal is the node's own. See the third limit below. |
+| A damaged first segment expires unsealed (`Retention`) | the peers' starts | Their word only lifts the wait for a seal. The reason to delete is still the node's own. |
+| The pieces of a damaged segment are deleted (`Salvage`) | a node's | They are copies of strides whose files stay aside on their nodes. |
 | A log is imported or given up (`ColdImport`, `LossAcceptance`) | the operator's | `ForkCheck` compares bytes first, and the tail is copied aside. |
 
 ### The repair was a second way to the same loss

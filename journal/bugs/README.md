@@ -548,6 +548,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-930: an upgraded node serves what the earlier release had expired](other-930-an-earlier-releases-order.md)
 - [hang-931: a slow boot clock prolonged the wait for a step of the clocks](hang-931-a-slow-boot-clock-prolonged-a-hold.md)
 - [hang-932: a mount went while a store was given its identity](hang-932-a-mount-went-while-a-store-was-adopted.md)
+- [loss-990: a fork's order deleted objects that only the true stream had](loss-990-a-fork-expired-the-true-streams-objects.md)
 - [hang-933: a node's grace hid the stream's start](hang-933-a-grace-hid-the-start.md)
 - [wrong-934: three notices of falling behind that no question's delay explained](wrong-934-early-notices.md)
 - [wrong-960: a copy published the output of a lost input](wrong-960-an-output-of-a-lost-input.md)

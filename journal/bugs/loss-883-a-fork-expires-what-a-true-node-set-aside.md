@@ -35,6 +35,8 @@ The second's first form passed without its guard. It looked for the messages' te
 But a fork beside a store that is ahead of it takes no requests already. So a fork that has been given an order has a store with only the shared part and its own, unless the store was swapped afterwards.
 There the order has an admin's key, a majority's commit and matching seals, just as a true one has. Only the true node could object, and it may be down.
 
+That argument holds only for the part that both streams share. Where the store was swapped, the order also took the true stream's own objects, which is [loss-990](loss-990-a-fork-expired-the-true-streams-objects.md), and is mended.
+
 **Nor does one end the full node's deletion,** short of leaving full disks full. A full follower commits nothing, so it cannot wait for the order to be in its own log. We looked again at asking it for a proof that the leader has its *whole* log, and not only its sealed segments.
 That is the case in which the two logs can still be compared. But the segments that it deletes are ones that the fork's majority had too, and has deleted by a valid order, and the same order takes them from the store. The proof would narrow the limit, and leave it in the manual.
 Both limits need a majority on old copies, which breaks an assumption. Each now has a test that is expected to fail: `ExpiryBesideForkTest.forksOrderLeavesTheColdTierAlone...` and `fullNodeKeepsWhatAForksOrderCovers...`.

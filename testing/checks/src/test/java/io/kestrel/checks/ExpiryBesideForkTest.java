@@ -4,10 +4,13 @@ import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.Disk;
 import io.kestrel.archive.Expiry;
+import io.kestrel.archive.Hasher;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.SetAside;
 import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.client.Cluster;
@@ -20,9 +23,14 @@ import io.kestrel.server.retention.RetentionGrace;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -69,18 +77,7 @@ class ExpiryBesideForkTest extends ForkScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void forksShorterRetentionDeletesNothing(boolean survivorLeads) {
-        fork(false, survivorLeads, () -> {
-            for (Site site : cluster.sites) {
-                site.kill();
-                Program operator = site.host.start("touch");
-                site.drive
-                        .mount(operator)
-                        .create(RetentionGrace.CONFIRMATION, 0)
-                        .close();
-                site.drive.mount(operator).syncFolder();
-                operator.kill();
-            }
-        });
+        fork(false, survivorLeads, this::confirmRetentionEverywhere);
 
         meetTheFork(fileWith(
                 cluster.cluster.settings().toBuilder().retentionNs(SECOND).build()));
@@ -138,6 +135,73 @@ class ExpiryBesideForkTest extends ForkScenario {
         cluster.world.runFor(30 * SECOND);
 
         assertThat(cluster.bucket.objects().keySet()).contains(Index.name(0));
+    }
+
+    /** The fork was given its order beside a copy of the store. Its nodes then meet the real one. */
+    @ParameterizedTest
+    @CsvSource({"200, 6", "2400, 40", "2400, 90"})
+    void forksNodesDeleteNoObjectThatOnlyTheTrueStreamHas(int extraMessages, int orderedSegments) {
+        forkAndOrder(extraMessages, orderedSegments);
+        List<String> onlyTrue = objectsOfTheTrueStreamAlone();
+
+        startTheForkOnTheRealStore(cluster.cluster);
+
+        assertThat(cluster.bucket.objects().keySet()).containsAll(onlyTrue);
+    }
+
+    /** The fork is a little longer, so its own segments come to follow the true stream's in the store. */
+    @Test
+    void forksNodesExpireNoObjectThatOnlyTheTrueStreamHasByAShorterRetention() {
+        fork(true, false, () -> {
+            cluster.writer(6).publish(400).program.kill();
+            confirmRetentionEverywhere();
+        });
+        cluster.world.runFor(30 * SECOND);
+        List<String> onlyTrue = objectsOfTheTrueStreamAlone();
+
+        startTheForkOnTheRealStore(fileWith(
+                cluster.cluster.settings().toBuilder().retentionNs(SECOND).build()));
+
+        assertThat(cluster.bucket.objects().keySet()).containsAll(onlyTrue);
+    }
+
+    /** The survivor copies the fork, order and all, and is the only node that reaches a store: the real one. */
+    @Test
+    void nodeThatHasJoinedAForkDeletesNoObjectThatOnlyTheTrueStreamHas() {
+        trueEpoch = 0;
+        forkAndOrder(2400, 90);
+        List<String> onlyTrue = objectsOfTheTrueStreamAlone();
+
+        meetTheFork(cluster.cluster);
+        forksStore.trouble(_ -> true, 1, 0);
+        cluster.world.runFor(120 * SECOND);
+
+        assertThat(survivor.counter(Counter.RESETS)).isPositive();
+        assertThat(survivor.counter(Counter.UPLOAD_LEASE_HELD)).isOne();
+        assertThat(cluster.bucket.objects().keySet()).containsAll(onlyTrue);
+    }
+
+    /** What the two expected failures above do delete: the very bytes that the fork had when its operator gave the order. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 40})
+    void forksOrderTakesOnlyBytesThatItsOperatorOrderedAway(int orderedSegments) {
+        List<String> ordered = new ArrayList<>();
+        fork(false, false, () -> {
+            ordered.addAll(segmentsOf(site(0)).values());
+            new ExpiryOperator(cluster).expireBefore((long) orderedSegments * SEGMENT_BYTES);
+        });
+        survivor.drive.fill(0);
+        cluster.writer(3).publish(300).program.kill();
+        cluster.world.runFor(SECOND);
+        NavigableMap<Long, String> gone = segmentsOf(survivor);
+
+        meetTheFork(cluster.cluster);
+
+        gone.tailMap(survivor.state().oldest()).clear();
+        assertThat(gone).isNotEmpty();
+        assertThat(ordered.subList(0, orderedSegments)).containsAll(gone.values());
+        survivor.kill();
+        assertThat(textOf(survivor)).contains(writer.acknowledged.values());
     }
 
     /** Nothing is left to compare the logs by, so the survivor sets its own aside and copies the fork, order and all. */
@@ -207,6 +271,60 @@ class ExpiryBesideForkTest extends ForkScenario {
         meetTheFork(cluster.cluster);
 
         assertThat(survivor.counter(Counter.COLD_DAMAGED_SEGMENTS)).isOne();
+    }
+
+    private void startTheForkOnTheRealStore(Cluster forksFile) {
+        cluster.forgetStream();
+        cluster.stopRelayThatWouldRevealARollback();
+        cluster.sites.forEach(site -> site.comeBackWith(forked.get(site.id)));
+        cluster.sites.forEach(site -> site.start(forksFile, StartMode.NORMAL));
+        cluster.world.runFor(60 * SECOND);
+    }
+
+    private void confirmRetentionEverywhere() {
+        for (Site site : cluster.sites) {
+            site.kill();
+            Program operator = site.host.start("touch");
+            site.drive.mount(operator).create(RetentionGrace.CONFIRMATION, 0).close();
+            site.drive.mount(operator).syncFolder();
+            operator.kill();
+        }
+    }
+
+    private void forkAndOrder(int extraMessages, int segments) {
+        fork(true, false, () -> {
+            cluster.writer(6).publish(extraMessages).program.kill();
+            new ExpiryOperator(cluster).expireBefore((long) segments * SEGMENT_BYTES);
+        });
+        cluster.world.runFor(30 * SECOND);
+    }
+
+    private List<String> objectsOfTheTrueStreamAlone() {
+        long first = cluster.cluster.settings().geometry().segmentStart(writer.acknowledged.firstKey());
+        List<String> names = cluster.bucket.objects().keySet().stream()
+                .filter(name -> Index.segmentOf(name) >= first || name.startsWith(StoredTail.FOLDER))
+                .toList();
+        assertThat(names).hasSizeGreaterThan(40).anyMatch(name -> name.startsWith(StoredTail.FOLDER));
+        return names;
+    }
+
+    /** The SHA-256 of each segment's file, by its position. */
+    private static NavigableMap<Long, String> segmentsOf(Site site) {
+        Program reader = site.host.start("sha256sum");
+        Disk disk = site.drive.mount(reader);
+        UnsafeBuffer bytes = reader.host().memory().allocate(SEGMENT_BYTES);
+        NavigableMap<Long, String> hashes = new TreeMap<>();
+        for (String name : disk.list()) {
+            if (Segments.positionOf(name) >= 0) {
+                try (Disk.File file = disk.open(name)) {
+                    int length = file.read(0, bytes, 0, SEGMENT_BYTES);
+                    hashes.put(
+                            Segments.positionOf(name),
+                            new Hasher().hash(bytes, 0, length).toString());
+                }
+            }
+        }
+        return hashes;
     }
 
     /** Leaves all three running on the true stream. */

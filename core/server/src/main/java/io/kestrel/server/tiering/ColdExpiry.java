@@ -25,6 +25,7 @@ final class ColdExpiry extends ColdJob {
     private final List<StoredExpiry> stored;
 
     private final ColdStart start;
+    private final DeletionCheck check = new DeletionCheck(this);
 
     private long reviewDueNs = Long.MIN_VALUE;
     private long warningDueNs = Long.MIN_VALUE;
@@ -49,7 +50,7 @@ final class ColdExpiry extends ColdJob {
         long history = parts.expiryRule.history();
         int resets = segments.resets();
         long onPeers = peers.keptFrom(tier.start());
-        if (!tier.takeDoubt()
+        if (!Boolean.logicalOr(tier.takeDoubt(), check.advance())
                 && Math.min(onPeers, tier.start()) == Math.min(reviewedOnPeers, tier.start())
                 && expired == reviewedExpiry
                 && ordered == reviewedOrder
@@ -127,8 +128,14 @@ final class ColdExpiry extends ColdJob {
         if (!old.isEmpty()) {
             segments.expiry().extendTo(old.getLast() + segmentBytes);
         }
-        List<Long> recorded =
-                old.stream().filter(segment -> segment < reviewedExpiry).toList();
+        List<Long> recorded = check.proven(
+                old.stream().filter(segment -> segment < reviewedExpiry).toList());
+        if (!old.isEmpty() && check.isOpposed()) {
+            warnOfHold(
+                    names.getFirst(),
+                    "the nodes have another hash for it or for a later segment, so the store may hold the true stream and"
+                            + " the nodes a fork; run `kestrel verify`");
+        }
         int count = recorded.isEmpty() ? 0 : names.indexOf(Index.name(recorded.getLast())) + 1;
         for (int from = 0, to; from < count; from = to) {
             to = Math.min(count, from + NAMES_PER_BATCH);
@@ -198,14 +205,15 @@ final class ColdExpiry extends ColdJob {
             stored.forEach(copy -> copy.extendTo(reviewedExpiry));
             return true;
         } catch (UncheckedIOException e) {
-            if (node.nowNs() >= warningDueNs) {
-                warningDueNs = node.nowNs() + WARNING_GAP_NS;
-                LOG.warn(
-                        "{} has expired, but stays in the cold tier with all that follows it: {}",
-                        names.getFirst(),
-                        e.getMessage());
-            }
+            warnOfHold(names.getFirst(), e.getMessage());
             return false;
+        }
+    }
+
+    private void warnOfHold(String name, String why) {
+        if (node.nowNs() >= warningDueNs) {
+            warningDueNs = node.nowNs() + WARNING_GAP_NS;
+            LOG.warn("{} has expired, but stays in the cold tier with all that follows it: {}", name, why);
         }
     }
 

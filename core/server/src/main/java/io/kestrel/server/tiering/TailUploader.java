@@ -139,12 +139,32 @@ final class TailUploader extends ColdJob {
     }
 
     private void deleteReplaced(History history, long segment, long end) {
-        changeIfAllowed(() -> tail.deleteReplaced(segment, end, identity.owner() == history.id(), this::needsNoPieces));
+        changeIfAllowed(() -> {
+            tail.pieces().stream()
+                    .filter(piece -> piece.isFinished() && piece.history() == history.id() && piece.end() <= segment)
+                    .forEach(this::requireOfThisLog);
+            tail.deleteReplaced(segment, end, identity.owner() == history.id(), this::needsNoPieces);
+        });
     }
 
-    /** How far this node takes the stores to reach is no proof, as a restore may have left a hole before that. */
+    /** Throws if the disk or the store has this log's stride, and the piece holds other messages. */
+    private void requireOfThisLog(StoredTail.Piece piece) {
+        long stride = node.geometry().strideStart(piece.end() - 1);
+        boolean canCompare = !checked.contains(piece.name())
+                && (stride < segments.oldest()
+                        ? own.stored(node.geometry().segmentStart(stride)) != null && own.read(stride, ours)
+                        : disk.read(stride, ours) == ours.capacity());
+        if (canCompare && compare(piece, (int) (piece.end() - stride))) {
+            checked.add(piece.name());
+        }
+    }
+
+    /**
+     * How far this node takes the stores to reach is no proof, as a restore may have left a hole before that. Expired pieces can be
+     * compared with nothing, so they wait until the segments before them have passed the {@link DeletionCheck}.
+     */
     private boolean needsNoPieces(long segment) {
-        return own.stored(segment) != null || ages.mayExpireBefore(segment + segmentBytes);
+        return own.stored(segment) != null || (ages.mayExpireBefore(segment + segmentBytes) && own.first() > segment);
     }
 
     /** A store that was claimed empty takes new uploads at once, and gets the older segments only through the {@link StoreSurvey}. */
