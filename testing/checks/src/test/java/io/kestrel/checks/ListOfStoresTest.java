@@ -118,7 +118,7 @@ class ListOfStoresTest extends ColdScenario {
         requireWholeStream();
     }
 
-    /** The identity then lands in the bare mount point, where the node that wrote it finds it. */
+    /** That write fails, and the other store may already have its identity. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void foundingGoesOnIfAMountWentWhileItsIdentityWasBeingWritten(int storeNumber) {
