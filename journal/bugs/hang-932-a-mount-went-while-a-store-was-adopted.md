@@ -34,4 +34,6 @@ A command holds one descriptor until it ends, which covers `backup`, `claim-stor
 **What can still land there.** A probe, and the scratch object of `StoreAliases`. Both are random numbers that prove nothing alone. So can whatever an operator starts while the mount is missing: `claim-store --empty`, which no majority then completes,
 or a first `backup`, for which the manual says how to name the folder. A stray identity that an earlier release has left is still believed, and the changelog says to look.
 
-**Tests.** `BareMountPointTest` in the simulator. On real folders, `FolderStoreTest.pinnedCalls...` and `toolKeeps...`, and `BackupIT.backupWhoseMountGoes...`. No network file system was tried.
+**Tests.** `BareMountPointTest` in the simulator. On real folders, `FolderStoreTest.pinnedCalls...` and `toolKeeps...`, and `BackupIT.backupWhoseMountGoes...`.
+Once, by hand, three nodes were founded and took 30,000 messages while a bind mount was taken off lazily and put back 400 times. `seal` and `verify` passed, and the bare mount point stayed empty.
+The gap is too short for that to prove much but that real mounts work. No network file system was tried.
