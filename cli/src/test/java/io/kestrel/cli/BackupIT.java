@@ -88,7 +88,7 @@ class BackupIT {
     /** As after a lazy unmount, the name comes to lead to an empty folder. */
     @Test
     void backupWhoseMountGoesLeavesNothingUnderItAndSaysSo(@TempDir Path elsewhere) throws Exception {
-        try (ProcessCluster cluster = ProcessCluster.started(1)) {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
             publish(cluster, 2, 60);
             Run backup = cluster.run("backup", "--to", folder, "--parallel=1");
             Run.until("it is under way", () -> Files.exists(inBackup(cluster, Index.name(Tampering.SEGMENT))));
