@@ -87,3 +87,4 @@ We first meant to hide the bit in the resume code. The changelog tells programs 
 A SoupBinTCP name has ten characters, with no room for the bit or the history, so [its own bound](../docs/internals/soupbintcp.md#taking-over) stands.
 
 Test: `ResumeAcrossTheRaiseTest`. Without the leader's rule, the stale resume fences the later holder. Its other cases hold the refusal to that one class.
+`CClientIT.gatewayFromBeforeTheRaise...` has the C library, whose relay must not retry this refusal. In the model, `pub-freed` holds, and three variants fail: without either rule, and before the raise.

@@ -13,6 +13,7 @@ import static io.kestrel.cli.CDriver.FROM_TIME;
 import static io.kestrel.cli.CDriver.FULL;
 import static io.kestrel.cli.CDriver.INVALID;
 import static io.kestrel.cli.CDriver.OTHER;
+import static io.kestrel.cli.CDriver.OPEN_AGAIN;
 import static io.kestrel.cli.CDriver.REVOKED;
 import static io.kestrel.cli.CDriver.SHUT_OUT;
 import static io.kestrel.cli.CDriver.TIMED_OUT;
@@ -185,6 +186,34 @@ class CClientIT {
         Run.until(
                 "the unknown messages get in by themselves",
                 () -> kestrel.holder(23).lastSequenced() == 2);
+    }
+
+    /** The earlier release may have freed the idle gateway's client ID, and given it to another. */
+    @Test
+    void gatewayFromBeforeTheRaiseResumesAfterARevocationOnlyIfItHadAMessage() {
+        try (ProcessCluster old = ProcessCluster.planned(3)) {
+            OtherRelease.PREVIOUS.in(old, () -> old.foundOrClose().run("raise-version", "--yes").succeeds());
+            for (int id : old.ids()) {
+                old.node(id).terminate().succeeds();
+                old.start(id);
+                old.awaitHealthy();
+            }
+            int port = ProcessCluster.freePorts(2);
+            Path at = old.folder.resolve("c/relay");
+            Path broker = old.addKey("broker", "--role=publish", "--client=1-2", "--write=all");
+            Run first = startRelay(old, port, at);
+            CDriver idle = driver("gateway", at, broker, PATIENT_MS, 1).opened();
+            CDriver busy = driver("gateway", at, broker, PATIENT_MS, 2).opened();
+            busy.tell("offer 1 -1 10 0").awaitLine("sequenced 1");
+            old.run("key", "revoke", old.addKey("other", "--role=subscribe")).succeeds();
+            old.run("raise-version", "--yes").succeeds();
+
+            first.terminate().succeeds();
+            startRelay(old, port, at);
+
+            idle.awaitLine("ended " + OPEN_AGAIN);
+            busy.tell("offer 2 -1 10 0").awaitLine("sequenced 2");
+        }
     }
 
     /** This process resumes as a relay would that died before it could report that. Two resumes are beyond what relays can hide. */

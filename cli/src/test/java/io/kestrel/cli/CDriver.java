@@ -27,6 +27,7 @@ record CDriver(Run run) implements AutoCloseable {
     static final int AFTER_GAP = 6;
     static final int FENCED = 9;
     static final int REVOKED = 10;
+    static final int OPEN_AGAIN = 11;
     static final int SHUT_OUT = 14;
     static final int UNMATCHED_BOOKMARK = 15;
 
