@@ -168,6 +168,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [A stall is no queue, and credit is earned](stalls-are-no-queue.md)
 - [A backlog on a busy host](a-backlog-on-a-busy-host.md)
 - [Slow new files](slow-new-files.md)
+- [A copy on a full host](a-copy-on-a-full-host.md)
 - [The backlog of an outage](the-backlog-of-an-outage.md)
 - [A runaway that pulses](pulsing-runaways.md)
 - [Queues bounded in time](queues-bounded-in-time.md)

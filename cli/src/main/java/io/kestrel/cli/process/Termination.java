@@ -16,7 +16,9 @@ public final class Termination {
      */
     public static final String STOP_AT_EOF = "KESTREL_STOP_AT_EOF";
 
-    private static final Duration GRACE = Duration.ofSeconds(20);
+    /** Just under the 30 s after which the unit in ops/, or Kubernetes, kills a process. */
+    private static final Duration GRACE = Duration.ofSeconds(29);
+
     private static final CompletableFuture<Void> REQUESTED = new CompletableFuture<>();
     private static final CompletableFuture<Integer> EXIT_CODE = new CompletableFuture<>();
 

@@ -303,6 +303,9 @@ public final class NodeCommand implements Runnable {
                 Shortage.runWithoutWaiting(() -> Rehearsal.run(cluster, id, end::isDone));
             }
             addressWatch.watchUntil(end, () -> false);
+            if (stop.isDone()) {
+                OrderlyStop.awaitLevelMajority(node, id, key);
+            }
             OrderlyStop.handOver(node, id);
             if (stop.isDone()) {
                 OrderlyStop.flushToColdTier(node, id);

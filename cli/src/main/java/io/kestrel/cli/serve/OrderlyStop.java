@@ -1,24 +1,61 @@
 package io.kestrel.cli.serve;
 
+import io.kestrel.cli.cluster.Operator;
 import io.kestrel.cli.process.Deadline;
 import io.kestrel.client.status.NodeState;
+import io.kestrel.consensus.Membership;
 import io.kestrel.server.Node;
+import io.kestrel.transport.Key;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a node finishes before it stops, while its threads still run. */
 final class OrderlyStop {
+    private static final Logger LOG = LoggerFactory.getLogger(OrderlyStop.class);
+
+    // The next three together are less than the time that a process has to end after SIGTERM.
+    private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(15);
     private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(1);
-    /** Half of the time that a process has to end after SIGTERM. */
     private static final Duration FLUSH_PATIENCE = Duration.ofSeconds(10);
     /** A leader that stays uploads the rest, at the latest when it stops itself. */
     private static final Duration FOLLOWERS_FLUSH_PATIENCE = Duration.ofSeconds(2);
 
+    /** A voter that does not answer within this is taken to be down. */
+    private static final Duration SURVEY_PATIENCE = Duration.ofSeconds(1);
+
     private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private OrderlyStop() {}
+
+    /**
+     * Stays while the other voters are a majority only with one that is catching up, as nothing would be committed until its copy had
+     * ended. See journal/a-copy-on-a-full-host.md.
+     */
+    static void awaitLevelMajority(Node node, int id, Key nodeKey) {
+        if (node.state().leader() < 0 || !node.cluster().memberList().isVoter(id)) {
+            return;
+        }
+        Operator operator = new Operator(node.cluster(), nodeKey.asClient());
+        Deadline deadline = new Deadline(CATCH_UP_PATIENCE);
+        Predicate<Operator.Answers> mayLeave = answers -> othersAreMajority(answers, id, levelFrom(node));
+        for (boolean hasSaid = false; ; hasSaid = true) {
+            Operator.Answers answers = operator.survey(mayLeave, SURVEY_PATIENCE);
+            if (mayLeave.test(answers) || !othersAreMajority(answers, id, 0)) {
+                return;
+            }
+            if (deadline.hasPassed()) {
+                LOG.warn("Node {} stops, though another is still catching up; publishers wait until that one is level", id);
+                return;
+            }
+            if (!hasSaid) {
+                LOG.info("Node {} is needed for a majority while another catches up, and stops after that", id);
+            }
+        }
+    }
 
     /** A leader gives up its role before its successor has won, and may be needed for the vote. */
     static void handOver(Node node, int id) {
@@ -36,14 +73,27 @@ final class OrderlyStop {
         Deadline atLatest = new Deadline(FLUSH_PATIENCE);
         while (!node.flushToColdTier() && !(asFollower.hasPassed() && followsAnother(node, id))) {
             if (atLatest.hasPassed()) {
-                LoggerFactory.getLogger(OrderlyStop.class)
-                        .warn(
+                LOG.warn(
                                 "This node stops, though the cold tier may lack the last messages; if the whole cluster is stopping,"
                                         + " keep its disks until it has run again and `kestrel seal` has succeeded");
                 return;
             }
             LockSupport.parkNanos(POLL_NS);
         }
+    }
+
+    /** Positions are compared, not roles, as an election would hide who is catching up. */
+    private static long levelFrom(Node node) {
+        return node.state().commit() - node.cluster().settings().segmentBytes() / 2;
+    }
+
+    /** Whether a majority has the log up to that position without this node. */
+    private static boolean othersAreMajority(Operator.Answers answers, int id, long position) {
+        long others = answers.members().voterIds().stream()
+                .flatMap(voter -> answers.of(voter).stream())
+                .filter(state -> state.node() != id && state.durable() >= position)
+                .count();
+        return others >= new Membership(answers.members()).majoritySize();
     }
 
     private static boolean followsAnother(Node node, int id) {
