@@ -32,6 +32,9 @@ What 0.2.0 did is the yardstick. Its returning node served the messages until it
 The order has its own field in a node's account. `orderedEnd` also has the orders that a full disk takes directly, which may never be logged, and must not stop replays elsewhere.
 An accepted loss asks about a withheld order as about any other, since the new history would otherwise serve its messages.
 
+**The fix's own bug,** which an independent reader found. We took it that nothing is left to withhold once the order is logged, and so never ended the withholding. But a legal hold keeps objects in the stream, and every replay from the start then waited for good.
+It now ends when the log has the order (`LoggedExpiryTest.whatALegalHoldKeeps...`).
+
 **Tests.** `LoggedExpiryTest.upgradedLeaderThatMissed...` was the expected failure. Its first form passed, since a reader from the start found the node that had the order, so it asks every node.
 `earlierReleasesOrderThatIsInNoLog...` and `whatWasWithheld...` add a cold tier, restarts, new disks and both remedies; all failed before the fix. With a cold tier, even the node that had the order had served the store's copy.
 `ExpiryUpgradeIT` has the case beside real nodes of 0.2.0.

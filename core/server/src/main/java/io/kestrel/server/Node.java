@@ -267,7 +267,7 @@ public final class Node implements AutoCloseable {
                 storage.scheduler,
                 archiveServices.cold.readers,
                 archiveServices.start::expiredEnd);
-        archive.withholdBefore(storage.expiryOrders::withheldEnd);
+        archive.withholdBefore(storage.expiryOrders::unservedEnd);
         for (int i = 0; i < DiskScheduler.MAX_READS; i++) {
             workers.add(archive.addThread(resources.network()));
         }

@@ -151,6 +151,18 @@ class LoggedExpiryTest extends LossScenario {
         requireStart(answer == Expired.KEEP ? 0 : CUT);
     }
 
+    @Test
+    void whatALegalHoldKeepsIsServedOnceAnEarlierReleasesOrderIsLogged() {
+        publishIn(Disaster.atEarlierVersion(true));
+        cluster.bucket.hold(name -> name.matches("[0-9a-f]+/.*"));
+        ExpiryOrder order = operator.orderBefore(CUT);
+        cluster.sites.forEach(site -> operator.leaveFile(site, ExpiryOrder.TYPE, order));
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(60 * SECOND);
+
+        requireStart(0);
+    }
+
     /** The order may be a fork's, which the earlier release has taken. */
     @Test
     void whatWasWithheldIsServedAgainOnceTheOperatorHasRemovedTheRecords() {

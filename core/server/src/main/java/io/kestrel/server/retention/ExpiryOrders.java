@@ -69,11 +69,16 @@ public final class ExpiryOrders {
     }
 
     /**
-     * Nothing before this offset is served from the archive, as an earlier release may have expired it. That release's orders are in no
-     * log, so a peer's may be a fork's. Withholding is safe either way: it deletes nothing, and calls nothing expired.
+     * How far an earlier release may have expired the stream. That release's orders are in no log, so a peer's may be a fork's.
+     * Withholding is safe either way: it deletes nothing, and calls nothing expired.
      */
     public long withheldEnd() {
         return Math.max(releasedEnd(), endOf(heard));
+    }
+
+    /** Nothing before this offset is served from the archive. Once the log has the order, what a lock keeps is served as under any other. */
+    public long unservedEnd() {
+        return withheldEnd() > logged().orderedEnd() ? withheldEnd() : 0;
     }
 
     /** For the digest worker's thread. */
