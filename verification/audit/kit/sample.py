@@ -344,6 +344,7 @@ def of_old_numbers() -> dict[str, Any]:
             "replay": result(0, messages(1, 1, 8)[2:]),
             "of the first": expired,
         },
+        "while withheld": [messages(1, 1, 8)[2]["position"]],
         "gateway that was told more": {
             **told,
             "client": 3,

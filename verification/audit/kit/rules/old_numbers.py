@@ -70,7 +70,7 @@ def bring_expired_back(record: Record) -> Any:
 @rule(
     2,
     "what `expire` has taken stays gone on every node: one that was down, got an old folder back, or was wiped",
-    "expiry-stays",
+    "expiry-stays expiry-in-an-upgrade",
     bring_expired_back,
     forged("after an expiry", "replay.lines", lambda lines: lines[1:-1]),
     forged("after an expiry", "of the first.0.lines", DELIVERY),
@@ -91,6 +91,22 @@ def expired_stays_gone(record: Record) -> int:
         counts.add(len(stream) - len(kept))
     demand(len(counts) == 1, f"the nodes left out different numbers of messages: {sorted(counts)}")
     return min(counts)
+
+
+@rule(
+    2,
+    "an upgraded node that missed the last release's `expire` gives those messages to no reader, relay or standby",
+    "expiry-in-an-upgrade",
+    forged("while withheld", "", lambda positions: [*positions, 0]),
+    forged("while withheld", "", []),
+    figure="{} readers began after them",
+)
+def missed_order_is_withheld(record: Record) -> int:
+    kept = delivered(record.one("after an expiry")["replay"])[0]["position"]
+    for firsts in record.every("while withheld"):
+        demand(firsts, "no reader got anything")
+        demand_none((position for position in firsts if position < kept), f"readers began before {kept}")
+    return sum(map(len, record.every("while withheld")))
 
 
 def erase_reports_from_the_logs(record: Record) -> Any:

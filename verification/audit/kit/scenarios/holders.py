@@ -3,8 +3,6 @@ import itertools
 import json
 import os
 import random
-import shlex
-import subprocess
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -13,14 +11,14 @@ from time import sleep, time
 from typing import Any, Optional
 
 from kit import recorder
-from kit.clients import KIT, Program
+from kit.clients import Program
 from kit.cluster import Cluster, Stuck
 from kit.hosts import PORTS_PER_NODE
 from kit.scenarios import scenario
 from kit.scenarios.failures import bring_back, end_outage, kill_all
 from kit.scenarios.members import Operator
 from kit.scenarios.relays import metric
-from kit.scenarios.rolling import BUILD_S, DISCONNECT_S
+from kit.scenarios.rolling import DISCONNECT_S, found_with_the_previous_release
 
 CONTESTED = 1, 2, 3
 ROUTES = "direct", "relayed", "other"
@@ -274,16 +272,9 @@ def holders(cluster: Cluster) -> None:
 @scenario(150, needs=["this machine"], whole_stream=False)
 def holders_in_an_upgrade(cluster: Cluster) -> None:
     """The same while the last release's nodes are upgraded, with its relay and idle gateways; then after the raise."""
-    old = subprocess.check_output(KIT.parent / "releases" / "build", text=True, timeout=BUILD_S).strip()
-    clients, new = cluster.clients, os.environ["KESTREL_JAR"]
-    use_old, use_new = (shlex.quote(f"release={path}") for path in (old, new))
-    clients.environment["KESTREL_JAR"] = old
-    cluster.configure(beside=1, segment="1MiB")
-    cluster.nodes(cluster.ids, use_old)
-    cluster.start_founders()
-    cluster.must(clients.run("raise-version", "--yes"), "the previous release's raise-version")
+    clients, use_new = cluster.clients, found_with_the_previous_release(cluster, beside=1, segment="1MiB")
     venue = Venue(cluster)
-    clients.environment["KESTREL_JAR"] = new
+    clients.environment["KESTREL_JAR"] = os.environ["KESTREL_JAR"]
     bring_back(cluster, [0], f"stop {use_new} start")
     cluster.lead(0)
     with venue.running():

@@ -1,14 +1,20 @@
 """Old numbers are sent again and looked up: in the cold tier, after they have expired, and after a rollback."""
+import os
 from pathlib import Path
+from time import time
 from typing import Any
 
 from kit import recorder
 from kit.cluster import Cluster, Stuck
+from kit.hosts import PORTS_PER_NODE
 from kit.scenarios import scenario
 from kit.scenarios.disasters import acknowledged
 from kit.scenarios.endings import Publisher
 from kit.scenarios.failures import bring_back, end_outage, kill_all
+from kit.scenarios.members import Operator
+from kit.scenarios.rolling import found_with_the_previous_release, restart_clients_and_run
 
+WITHHELD_S = 12
 OLD_CLIENT, OLD_MESSAGES = 1, 6000
 LOADS_NUMBER = 777
 
@@ -53,6 +59,13 @@ def old_numbers(cluster: Cluster) -> None:
     cluster.observe("false look-up", look_up(cluster, OLD_CLIENT, 5, "--key", topics_key).result())
 
 
+def observe_expiry(cluster: Cluster, stream: list[Any], after: str, n: int) -> None:
+    replay, lookup = cluster.clients.replay("--node", n), look_up(cluster, OLD_CLIENT, 1, "--node", n).result()
+    first = cluster.clients.replay("--node", n, start=stream[0]["position"])
+    seen = {"acknowledged": stream, "replay": replay, "of the first": [lookup, first]}
+    cluster.observe("after an expiry", {"after": after, **seen})
+
+
 @scenario(45, whole_stream=False)
 def expiry_stays(cluster: Cluster) -> None:
     """After `expire`, a node that was down leads, one gets its old folder back, and all reboot and one is wiped."""
@@ -63,24 +76,56 @@ def expiry_stays(cluster: Cluster) -> None:
     cluster.node(absent, "kill")
     cluster.must(cluster.clients.run("expire", "--before", stream[len(stream) // 2]["position"], "--yes"), "expire")
 
-    def observe(after: str, n: int) -> None:
-        replay, lookup = cluster.clients.replay("--node", n), look_up(cluster, OLD_CLIENT, 1, "--node", n).result()
-        first = cluster.clients.replay("--node", n, start=stream[0]["position"])
-        seen = {"acknowledged": stream, "replay": replay, "of the first": [lookup, first]}
-        cluster.observe("after an expiry", {"after": after, **seen})
-
     cluster.node(restored, "kill")  # Of the nodes that have the order, only one now runs.
     cluster.node(absent, "start")
     cluster.await_level([absent, wiped])
-    observe("a node's return", absent)
+    observe_expiry(cluster, stream, "a node's return", absent)
     bring_back(cluster, [restored], "restore forget start")
-    observe("the return of an old folder", restored)
+    observe_expiry(cluster, stream, "the return of an old folder", restored)
     cluster.lead(restored)
     kill_all(cluster)
     cluster.node(wiped, "wipe")
     end_outage(cluster, cluster.ids, "forget start")
     for n in cluster.ids:
-        observe("a reboot of all", n)
+        observe_expiry(cluster, stream, "a reboot of all", n)
+
+
+@scenario(70, needs=["this machine"], whole_stream=False)
+def expiry_in_an_upgrade(cluster: Cluster) -> None:
+    """A node misses the last release's `expire`. It is upgraded first, leads, and feeds a relay and a new standby."""
+    clients, use_new = cluster.clients, found_with_the_previous_release(cluster, segment="1MiB")
+    stream = acknowledged(cluster, OLD_CLIENT, 1, 4000, scale=20)
+    cluster.node(2, "kill")
+    cluster.await_level([0, 1])
+    cluster.must(clients.run("expire", "--before", stream[len(stream) // 2]["position"], "--yes"), "expire")
+    clients.environment["KESTREL_JAR"] = os.environ["KESTREL_JAR"]
+    relay = f"127.0.0.1:{cluster.first_port + 6 * PORTS_PER_NODE}"
+    clients.kestrel("relay", "--listen", relay, "--threads", 1)
+
+    def observe_withholding(*nodes: int) -> None:
+        """A reader of what is withheld may wait, so each is given only a few seconds."""
+        sources = [("--node", n) for n in nodes] + [("--relay", relay), ()]
+        starts = "start", stream[0]["position"]
+        readers = [clients.kestrel("sub", "--json", "--to-end", "--from", at, *by) for by in sources for at in starts]
+        deadline = time() + WITHHELD_S
+        results = [reader.result(max(0, deadline - time())) for reader in readers]
+        cluster.observe(
+            "while withheld", [line["position"] for result in results for line in result["lines"][:1] if "seq" in line]
+        )
+
+    bring_back(cluster, [2], f"{use_new} start")
+    cluster.lead(2)
+    operator = Operator(cluster)
+    operator.conclude(operator.command("add", 3), "add", 3)
+    operator.start_standby(3)
+    observe_withholding(2, 3)
+    bring_back(cluster, [2], "kill forget start")
+    observe_withholding(2, 3)
+    for n in 0, 1:
+        bring_back(cluster, [n], f"stop {use_new} start")
+    restart_clients_and_run(cluster, "raise-version", "--yes")
+    for n in range(4):
+        observe_expiry(cluster, stream, "the raise", n)
 
 
 @scenario(35, whole_stream=False)

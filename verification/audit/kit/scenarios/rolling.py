@@ -2,6 +2,7 @@
 import os
 import shlex
 import shutil
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -27,6 +28,17 @@ def roll(cluster: Cluster, install: Callable[[int], object], next_step: tuple[st
         if n == cluster.ids[0]:
             bring_back(cluster, [cluster.leader()], "kill start")
             try_too_early(cluster, *next_step)
+
+
+def found_with_the_previous_release(cluster: Cluster, **settings: object) -> str:
+    """Clients run that release too, until their KESTREL_JAR is changed. Returns the verb that upgrades a node."""
+    old = subprocess.check_output(KIT.parent / "releases" / "build", text=True, timeout=BUILD_S).strip()
+    cluster.clients.environment["KESTREL_JAR"] = old
+    cluster.configure(**settings)
+    cluster.nodes(cluster.ids, shlex.quote(f"release={old}"))
+    cluster.start_founders()
+    cluster.must(cluster.clients.run("raise-version", "--yes"), "the previous release's raise-version")
+    return shlex.quote(f"release={os.environ['KESTREL_JAR']}")
 
 
 def try_too_early(cluster: Cluster, *command: str) -> None:
