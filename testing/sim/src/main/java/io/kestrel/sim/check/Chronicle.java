@@ -152,9 +152,12 @@ public final class Chronicle {
                 .allMatch(this::isInEveryStore);
     }
 
-    /** Whether the cold tier has every full segment that must be kept. */
+    /** Whether the cold tier has every full segment that must be kept. It is polled, so it starts with the likeliest gap. */
     public boolean isOffloaded() {
-        return batches.subList(firstBatchFrom(keptFrom()), firstBatchFrom(end() - end() % segmentBytes)).stream()
+        return batches
+                .subList(firstBatchFrom(keptFrom()), firstBatchFrom(end() - end() % segmentBytes))
+                .reversed()
+                .stream()
                 .allMatch(vault::holds);
     }
 
