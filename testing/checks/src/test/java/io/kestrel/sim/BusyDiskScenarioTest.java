@@ -13,6 +13,7 @@ import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.RandomStream;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * with slower syncs. All times are virtual.
  */
 @OnManySeeds
+@Order(0)
 class BusyDiskScenarioTest {
     private static final long STREAM = 2_000_000;
     /** Room for the stream and for a copy at twice its rate, twice over. */
@@ -142,34 +144,20 @@ class BusyDiskScenarioTest {
         requireReplayToOutrunTheStream(0.1);
     }
 
-    /** The share is low because of the known issue slow-5, which shows on a few seeds of 40. */
+    /** The share is low because of the known issue slow-5, which shows here on a few seeds of 40. */
     @Test
     @OnManySeeds(fastOn = 8, excusesDefaultSeed = true)
     void diskThatIsOfferedTwiceWhatItCanWriteSpendsNineTenthsOnTheLogDespiteReplays() {
-        start(AMPLE, true);
-        long bandwidth = STREAM / 2;
-        stage.venue.members.forEach(member -> member.drive.limitTo(bandwidth));
-        stage.world.runFor(SECOND);
-        long unreadBytes = stage.committedDuring(SECOND);
-        List<Reader> readers = stage.venue.members.stream()
-                .map(member -> stage.read(member, From.START))
-                .toList();
-        long limitedNs = stage.leader().count(Counter.DISK_LIMITED_NS);
-
-        long bytes = stage.committedDuring(3 * SECOND) / 3;
-
-        speed(() -> assertThat(bytes).isGreaterThan(unreadBytes * 9 / 10));
-        speed(() -> assertThat(unreadBytes).isGreaterThan(bandwidth * 9 / 10));
-        assertThat(readers).allMatch(reader -> reader.position() > 0);
-        assertThat(stage.leader().count(Counter.DISK_LIMITED_NS) - limitedNs).isGreaterThan(2 * SECOND);
-        finish();
+        requireNineTenthsDespiteReplays();
     }
 
     @Test
     @OnManySeeds(seeds = 40, fastOn = 40, expectsSlow = true)
     @KnownIssue("slow-5")
-    void overloadedDiskSpendsNineTenthsOnTheLogOnEverySeed() {
-        diskThatIsOfferedTwiceWhatItCanWriteSpendsNineTenthsOnTheLogDespiteReplays();
+    void overloadedDiskSpendsNineTenthsOnTheLogFromTheFirstSecondOnEverySeed() {
+        double firstSecondsShare = requireNineTenthsDespiteReplays();
+
+        speed(() -> assertThat(firstSecondsShare).isGreaterThan(0.9));
     }
 
     @Test
@@ -199,6 +187,31 @@ class BusyDiskScenarioTest {
             speed(() -> assertThat(4 * stage.committedDuring(SECOND / 4)).isGreaterThan(STREAM / 4));
         }
         finish();
+    }
+
+    /** Over three seconds of replays. Returns the share that the log kept in the first of them. */
+    private double requireNineTenthsDespiteReplays() {
+        start(AMPLE, true);
+        long bandwidth = STREAM / 2;
+        stage.venue.members.forEach(member -> member.drive.limitTo(bandwidth));
+        stage.world.runFor(SECOND);
+        long unreadBytes = stage.committedDuring(SECOND);
+        List<Reader> readers = stage.venue.members.stream()
+                .map(member -> stage.read(member, From.START))
+                .toList();
+        long limitedNs = stage.leader().count(Counter.DISK_LIMITED_NS);
+        long start = stage.venue.chronicle.end();
+        long[] firstSecondsBytes = {0};
+        stage.world.after(SECOND, () -> firstSecondsBytes[0] = stage.venue.chronicle.end() - start);
+
+        long bytes = stage.committedDuring(3 * SECOND) / 3;
+
+        speed(() -> assertThat(bytes).isGreaterThan(unreadBytes * 9 / 10));
+        speed(() -> assertThat(unreadBytes).isGreaterThan(bandwidth * 9 / 10));
+        assertThat(readers).allMatch(reader -> reader.position() > 0);
+        assertThat(stage.leader().count(Counter.DISK_LIMITED_NS) - limitedNs).isGreaterThan(2 * SECOND);
+        finish();
+        return (double) firstSecondsBytes[0] / unreadBytes;
     }
 
     /** That share of the writes stalls, as on a host that is short of cores, whether or not anything is read. */
