@@ -249,10 +249,10 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <properties>
-            <!-- One test at a time for every four cores, as each runs a cluster of real processes that mostly wait. -->
+            <!-- About one test at a time for every three cores. A cluster of real processes takes two on average. -->
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.25
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.35
               junit.jupiter.execution.parallel.mode.default = concurrent
               junit.jupiter.extensions.autodetection.enabled = true
               junit.jupiter.testclass.order.default = io.kestrel.cli.CoreSharing
@@ -277,4 +277,21 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>long-half</id>
+      <properties>
+        <maven.test.skip>false</maven.test.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration><skipTests>true</skipTests></configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

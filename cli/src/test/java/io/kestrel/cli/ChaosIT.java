@@ -52,6 +52,6 @@ class ChaosIT {
     }
 
     private Run chaos(Object... flags) {
-        return new Run(folder, Run.launcher("chaos", "--json", flags));
+        return new Run(folder, Run.keepingRecordsInTarget(Run.launcher("chaos", "--json", flags)));
     }
 }

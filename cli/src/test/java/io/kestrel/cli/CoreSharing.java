@@ -13,11 +13,24 @@ import org.junit.platform.commons.support.AnnotationSupport;
 
 /**
  * Shares the host among tests of real processes that run at once. Most of a short-lived node's processor time goes into
- * the optimising compiler. So unless a test is {@link AsInProduction}, its programs do without that, and yield to those that are.
- * Classes whose tests run one after another take longest, and start first.
+ * starting and compiling. So unless a test is {@link AsInProduction}, its programs compile little, use the collector that
+ * starts soonest, and yield to those that are. Classes that take longest start first.
  */
 public final class CoreSharing implements BeforeAllCallback, BeforeEachCallback, ClassOrderer {
-    private static final String THRIFTY_FLAGS = "-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch";
+    private static final String THRIFTY_FLAGS =
+            "-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:-AlwaysPreTouch -XX:+UseSerialGC"
+                    + " -XX:CompileCommand=quiet -XX:CompileCommand=CompileThresholdScaling,io.kestrel.*::*,1.0";
+
+    /** Each has a test of about a minute, which would otherwise end the run with the other cores idle. */
+    private static final List<Class<?>> LONG = List.of(
+            BackupIT.class,
+            EavesdropperIT.class,
+            KeyChangesIT.class,
+            ListOfStoresIT.class,
+            RecoveryAfterRaiseIT.class,
+            RenewedKeyIT.class,
+            RollingUpgradeIT.class,
+            ServiceRestoreIT.class);
 
     /** Ahead of the simulator's threads, which have the lowest priority of all. */
     private static final List<String> YIELDING = List.of("nice", "-n", "6");
@@ -44,6 +57,7 @@ public final class CoreSharing implements BeforeAllCallback, BeforeEachCallback,
 
     @Override
     public void beforeAll(ExtensionContext context) {
+        ClassArchives.makeIfStale();
         IS_THRIFTY.set(!AnnotationSupport.isAnnotated(context.getRequiredTestClass(), AsInProduction.class)
                 && !AnnotationSupport.isAnnotated(context.getTestMethod(), AsInProduction.class));
     }
@@ -60,8 +74,6 @@ public final class CoreSharing implements BeforeAllCallback, BeforeEachCallback,
     }
 
     private static int rank(ClassDescriptor test) {
-        return test.isAnnotated(Heavy.class)
-                ? 0
-                : test.isAnnotated(OneAtATime.class) ? 1 : test.isAnnotated(AsInProduction.class) ? 2 : 3;
+        return test.isAnnotated(OneAtATime.class) ? 0 : LONG.contains(test.getTestClass()) ? 1 : 2;
     }
 }

@@ -67,7 +67,7 @@ class MulticastIT {
 
     private JsonNode runInNamespace(String setUp, String arguments) {
         String script = "ip link set lo up && " + setUp + " && echo isolated >&2 && exec \"$0\" " + arguments;
-        ProcessBuilder builder = Run.launcher().directory(folder.toFile());
+        ProcessBuilder builder = Run.keepingRecordsInTarget(Run.launcher()).directory(folder.toFile());
         List<String> command = new ArrayList<>(List.of("env", "unshare", "-rn", "sh", "-c", script));
         command.addAll(builder.command());
         try (Run run = new Run(folder, builder.command(command))) {

@@ -33,6 +33,7 @@ public final class Run implements AutoCloseable {
             name = String.join(" ", builder.command());
             out = Files.createTempFile(folder, builder.command().get(1) + "-", ".out");
             err = Path.of(out.toString().replaceFirst("out$", "err"));
+            ClassArchives.offerTo(builder);
             process = builder.command(CoreSharing.withPriority(builder.command()))
                     .redirectOutput(out.toFile())
                     .redirectError(err.toFile())
@@ -50,6 +51,13 @@ public final class Run implements AutoCloseable {
         builder.environment().put(Termination.STOP_AT_EOF, "1");
         CoreSharing.setFlags(builder);
         return builder;
+    }
+
+    /** For {@code chaos}, which keeps a gigabyte or two if it fails. That then goes with the build's folder. */
+    static ProcessBuilder keepingRecordsInTarget(ProcessBuilder launcher) {
+        String flag = " -Djava.io.tmpdir=" + Path.of("target").toAbsolutePath();
+        launcher.environment().merge("KESTREL_JAVA_OPTS", flag, String::concat);
+        return launcher;
     }
 
     public static void until(String what, BooleanSupplier condition) {

@@ -48,7 +48,15 @@ final class S3Proxy implements AutoCloseable {
         String java = Path.of(System.getProperty("java.home"), "bin/java").toString();
         String jar = Path.of("target/s3proxy.jar").toAbsolutePath().toString();
         run = new Run(
-                folder, new ProcessBuilder(java, "-Xmx512m", "-jar", jar, "--properties", folder + "/s3proxy.conf"));
+                folder,
+                new ProcessBuilder(
+                        java,
+                        "-Xmx512m",
+                        CoreSharing.compilerFlag(),
+                        "-jar",
+                        jar,
+                        "--properties",
+                        folder + "/s3proxy.conf"));
         Run.until("S3Proxy listens", this::listens);
     }
 

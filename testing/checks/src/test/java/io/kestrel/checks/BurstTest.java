@@ -13,9 +13,11 @@ import io.kestrel.transport.Key;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** Gateways of very unequal rates use two thirds of what the leader's link can replicate. All times are virtual. */
+@Order(0)
 class BurstTest {
     private static final int PAYLOAD_BYTES = 1_000;
     private static final int GATEWAYS = 40;

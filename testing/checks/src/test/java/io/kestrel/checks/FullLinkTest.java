@@ -21,12 +21,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every node's link is capped, and its readers want more than publishers leave of it. All times are virtual. */
 @OnManySeeds(seeds = 8, fastOn = 7)
+@Order(0)
 class FullLinkTest {
     private static final int PAYLOAD_BYTES = 1_000;
 

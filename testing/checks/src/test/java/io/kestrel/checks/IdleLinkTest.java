@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No node's link is full, so no delay that arises elsewhere may starve a reader. The stream is 1 MB/s, and all times are virtual. */
 @OnManySeeds
+@Order(0)
 class IdleLinkTest implements Subscriber.Handler {
     private final Rig rig = new Rig(Rig.realisticSettings(Map.of()));
     private final Machine audience = rig.fabric.addMachine();

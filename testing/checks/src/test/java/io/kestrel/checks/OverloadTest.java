@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** Readers that want more than their links carry lose time, but none stands still. All times are virtual. */
+@Order(0)
 class OverloadTest {
     private static final int CROWD = 100;
 

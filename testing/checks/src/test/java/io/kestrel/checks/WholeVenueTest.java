@@ -15,11 +15,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The full target's topology: 5 inner relays feed the relays of 100 hosts, from whose shared memory 5,000 subscribers read. */
 @Tag("slow")
+@Order(0)
 class WholeVenueTest extends RelayFixture {
     private static final int INNER_RELAYS = 5;
     private static final int HOSTS = 100;

@@ -18,11 +18,13 @@ import io.kestrel.sim.world.Mark;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A small disk with a cold tier behind it, while the uploaders or the store are in trouble. */
+@Order(0)
 class OffloadScenarioTest {
     private static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
 

@@ -14,6 +14,7 @@ import io.kestrel.sim.world.Mark;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The disks are full, and the gateway offers several times what the cold store can take. All times are virtual. */
+@Order(0)
 class SlowStoreScenarioTest {
     private static final int SEGMENT = 64 << 10;
     private static final int DISK_SEGMENTS = 48;
