@@ -45,22 +45,40 @@ class AgentStoreIT {
     }
 
     @Test
+    void agentThatIsKilledLeavesNoFolder(@TempDir Path folder) throws IOException, ReflectiveOperationException {
+        Path socket;
+        try (S3Proxy s3 = new S3Proxy(folder);
+                Store store = new AgentStore("s3://archive/orders", s3.endpoint())) {
+            store.delete("0/object");
+            socket = (Path) field(store, "socket");
+
+            ((Process) field(store, "agent")).destroyForcibly().onExit().join();
+        }
+
+        assertThat(socket.getParent()).doesNotExist();
+    }
+
+    @Test
     void storeIsReachedAgainAfterItsSocketIsSweptAway(@TempDir Path folder)
             throws IOException, ReflectiveOperationException {
         try (S3Proxy s3 = new S3Proxy(folder);
                 Store store = new AgentStore("s3://archive/orders", s3.endpoint())) {
             UnsafeBuffer bytes = new UnsafeBuffer(ByteBuffer.allocateDirect(8));
             store.put("0/object", bytes, 8);
-            // Other clusters on this host have sockets in the same folder, so only the store can say which is its own.
-            var socket = AgentStore.class.getDeclaredField("socket");
-            socket.setAccessible(true);
 
-            Files.delete((Path) socket.get(store));
+            Files.delete((Path) field(store, "socket"));
 
             assertThat(CompletableFuture.supplyAsync(() -> store.get("0/object", 0, bytes, 8))
                             .join())
                     .as("what a thread that had not yet connected gets")
                     .isEqualTo(8);
         }
+    }
+
+    /** Other clusters on this host have agents too, so only the store can say which is its own. */
+    private static Object field(Store store, String name) throws ReflectiveOperationException {
+        var field = AgentStore.class.getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(store);
     }
 }

@@ -113,8 +113,17 @@ public final class AgentStore implements Store {
     @Override
     public synchronized void close() {
         closed = true;
+        endAgent();
+    }
+
+    /** An agent that was killed outright has left its socket and the folder around it. */
+    private void endAgent() {
         if (agent != null) {
             agent.destroy();
+        }
+        if (socket != null && socket.getParent() != null) {
+            boolean _ = socket.toFile().delete();
+            boolean _ = socket.getParent().toFile().delete();
         }
     }
 
@@ -182,9 +191,7 @@ public final class AgentStore implements Store {
             throw new IOException("the node is stopping");
         }
         if (agent == null || !agent.isAlive() || Files.notExists(socket)) {
-            if (agent != null) {
-                agent.destroy();
-            }
+            endAgent();
             ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
             for (String variable : List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")) {
                 builder.environment().computeIfPresent(variable, (_, flags) -> flags.replaceAll(TOOL_FLAGS, ""));
