@@ -12,8 +12,8 @@ import static io.kestrel.cli.CDriver.FROM_START;
 import static io.kestrel.cli.CDriver.FROM_TIME;
 import static io.kestrel.cli.CDriver.FULL;
 import static io.kestrel.cli.CDriver.INVALID;
-import static io.kestrel.cli.CDriver.OTHER;
 import static io.kestrel.cli.CDriver.OPEN_AGAIN;
+import static io.kestrel.cli.CDriver.OTHER;
 import static io.kestrel.cli.CDriver.REVOKED;
 import static io.kestrel.cli.CDriver.SHUT_OUT;
 import static io.kestrel.cli.CDriver.TIMED_OUT;
@@ -192,7 +192,8 @@ class CClientIT {
     @Test
     void gatewayFromBeforeTheRaiseResumesAfterARevocationOnlyIfItHadAMessage() {
         try (ProcessCluster old = ProcessCluster.planned(3)) {
-            OtherRelease.PREVIOUS.in(old, () -> old.foundOrClose().run("raise-version", "--yes").succeeds());
+            OtherRelease.PREVIOUS.in(
+                    old, () -> old.foundOrClose().run("raise-version", "--yes").succeeds());
             for (int id : old.ids()) {
                 old.node(id).terminate().succeeds();
                 old.start(id);

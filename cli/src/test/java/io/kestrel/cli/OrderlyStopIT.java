@@ -49,7 +49,8 @@ class OrderlyStopIT {
     }
 
     private static NodeState stateOf(ProcessCluster cluster, int id, Predicate<NodeState> wanted) {
-        return cluster.await("node " + id, answers -> answers.of(id).filter(wanted).isPresent())
+        return cluster.await(
+                        "node " + id, answers -> answers.of(id).filter(wanted).isPresent())
                 .of(id)
                 .orElseThrow();
     }

@@ -48,7 +48,9 @@ final class OrderlyStop {
                 return;
             }
             if (deadline.hasPassed()) {
-                LOG.warn("Node {} stops, though another is still catching up; publishers wait until that one is level", id);
+                LOG.warn(
+                        "Node {} stops, though another is still catching up; publishers wait until that one is level",
+                        id);
                 return;
             }
             if (!hasSaid) {
@@ -74,8 +76,8 @@ final class OrderlyStop {
         while (!node.flushToColdTier() && !(asFollower.hasPassed() && followsAnother(node, id))) {
             if (atLatest.hasPassed()) {
                 LOG.warn(
-                                "This node stops, though the cold tier may lack the last messages; if the whole cluster is stopping,"
-                                        + " keep its disks until it has run again and `kestrel seal` has succeeded");
+                        "This node stops, though the cold tier may lack the last messages; if the whole cluster is stopping,"
+                                + " keep its disks until it has run again and `kestrel seal` has succeeded");
                 return;
             }
             LockSupport.parkNanos(POLL_NS);
