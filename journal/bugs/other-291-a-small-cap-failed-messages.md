@@ -27,3 +27,10 @@ What a gateway accepted before its cap was set, or in an outage at its start, mu
 
 An independent check of that fix found that a connection divided its room only among the gateways whose backlog its thread had seen, so many that burst in one instant each took all of it.
 Under 16 KiB of credit it is now divided among all that the connection has ever opened, which holds a lone busy caller sooner (`gatewaysThatStartTogether...` and `openGatewaysOfOneConnection...` in `FairShareTest`).
+
+## `pub` took two timeouts
+
+The stop at 8 KiB outlived its reason, as the library had come to hold its callers itself. In an outage, a new `pub` left the rest of its input unread for one timeout, and each line then had another.
+The audit's `previous-release` saw 11.2 s for a timeout of 5 s, against promise 5. The stop is deleted, so input now lies unread for a second at most (`FaultsIT.pubThatStartsInAnOutage...`: 6.06 s from the first outcome to the last before, with a timeout of 6 s).
+
+We did not fail the waiting lines together with the first, as `pub` cannot know when they were written. The price is the library's: under a small cap, a `pub` that has heard from no leader within that second accepts more than the cap lets through in time.

@@ -261,6 +261,22 @@ class FaultsIT {
         }
     }
 
+    @Test
+    void pubThatStartsInAnOutageAnswersAllItsInputAfterOneTimeout() {
+        try (ProcessCluster cluster = ProcessCluster.planned(3)) {
+            Duration timeout = Duration.ofSeconds(6);
+            int lines = 400;
+            Run pub = cluster.pub(("x".repeat(120) + "\n").repeat(lines), "--client=1", "--timeout=6s");
+
+            pub.awaitJson(1);
+            long firstNs = System.nanoTime();
+            pub.awaitJson(lines);
+
+            assertThat(Duration.ofNanos(System.nanoTime() - firstNs)).isLessThan(timeout.dividedBy(2));
+            pub.failsWith(1, lines + " of " + lines + " lines were not confirmed");
+        }
+    }
+
     private static void assertEveryNodeReplays(ProcessCluster cluster, List<Entry> stream) {
         List<Run> subs = cluster.ids().stream()
                 .map(id -> cluster.run("sub", "--json", "--from=start", "--to-end", "--via=udp", "--node", id))

@@ -13,7 +13,6 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import io.kestrel.log.Topic;
-import io.kestrel.transport.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,9 +53,6 @@ import picocli.CommandLine.Option;
             "  printf 'buy 100\\nsell 50\\n' | kestrel pub --client 12"
         })
 public final class PubCommand implements Callable<Integer> {
-    /** Half of the burst that every cap allows. */
-    private static final int OPENING_BYTES = 8 << 10;
-
     private static final int MAX_UNPRINTED = 1 << 16;
     private static final CompletableFuture<Outcome> END = CompletableFuture.completedFuture(null);
 
@@ -109,10 +105,6 @@ public final class PubCommand implements Callable<Integer> {
     private long lines;
     private long failures;
     private String firstReason;
-
-    // Only the thread that reads the input uses these two.
-    private CompletableFuture<Outcome> firstOutcome;
-    private long publishedBytes;
 
     @Override
     public Integer call() throws InterruptedException {
@@ -177,20 +169,10 @@ public final class PubCommand implements Callable<Integer> {
                         "the line is " + (line.length == 0 ? "empty" : "too long") + "; a message has 1 to " + maxBytes
                                 + " bytes");
             } else if (firstSeq == null) {
-                onPublished(gateway.publishAsync(line), line.length);
+                unprinted.put(gateway.publishAsync(line));
             } else {
-                onPublished(gateway.publishAsync(firstSeq + numbered++, line), line.length);
+                unprinted.put(gateway.publishAsync(firstSeq + numbered++, line));
             }
-        }
-    }
-
-    /** Until it is open, a gateway knows of no cap, and would accept more than a small one lets through in time. */
-    private void onPublished(CompletableFuture<Outcome> outcome, int bytes) throws InterruptedException {
-        unprinted.put(outcome);
-        firstOutcome = firstOutcome == null ? outcome : firstOutcome;
-        publishedBytes += Request.costBytes(bytes);
-        if (publishedBytes > OPENING_BYTES) {
-            Outcome _ = firstOutcome.join();
         }
     }
 
