@@ -30,6 +30,8 @@ final class GatewayWorker extends AbstractWorker {
     private static final int ROOM_BYTES = 768 << 10;
     /** Callers are held until a leader has answered, as the key may have a small cap. After this long, there is an outage to ride out. */
     private static final long FIRST_ANSWER_NS = TimeUnit.SECONDS.toNanos(1);
+    /** A longer step between two cycles was this process's own delay, as while its classes load, and shows no outage. */
+    private static final long MAX_STEP_NS = 2 * SequenceWindow.PAUSE_NS;
 
     /** Below this, idle gateways count in dividing the room too, as all could fill their parts before this thread has seen any. */
     private static final int SMALL_CREDIT_BYTES = 16 << 10;
@@ -40,7 +42,6 @@ final class GatewayWorker extends AbstractWorker {
     private final LentMemory memory;
     private final Connection connection;
     private final long timeoutNs;
-    private final long startedNs;
     private final Set<Thread> owners;
 
     private final HandOver handOver;
@@ -62,6 +63,8 @@ final class GatewayWorker extends AbstractWorker {
     /** How far the outbox has been answered, and until when it counts as moving. */
     private long answeredTo;
 
+    private long holdLeftNs;
+    private long sizedNs;
     private long drainingUntilNs = Long.MIN_VALUE;
     /**
      * A caller is held, and nothing has been answered for a whole timeout. Until the outbox moves, the rest fail at once:
@@ -97,8 +100,9 @@ final class GatewayWorker extends AbstractWorker {
             network.close();
             throw e;
         }
-        this.startedNs = clock.nanoTime();
-        this.movedNs = startedNs;
+        this.holdLeftNs = Math.min(FIRST_ANSWER_NS, timeoutNs / 4);
+        this.sizedNs = clock.nanoTime();
+        this.movedNs = sizedNs;
         this.handOver = new HandOver(network);
         this.diagnosis = new ConnectionDiagnosis(connection);
         this.opener = new GatewayOpener(connection, diagnosis, handOver, clock, timeoutNs);
@@ -246,7 +250,9 @@ final class GatewayWorker extends AbstractWorker {
                 connection.requests.outbox.roomBytes() - ROOM_BYTES);
         boolean isSlow = timeLeftNs(delayed, nowNs) < timeoutNs - timeoutNs / 8;
         sharedRoomBytes = Math.clamp(wantedBytes, 0, isSlow ? sharedRoomBytes : ROOM_BYTES);
-        boolean awaitsCredit = answeredTo == 0 && nowNs - startedNs < Math.min(FIRST_ANSWER_NS, timeoutNs / 4);
+        holdLeftNs -= Math.min(nowNs - sizedNs, MAX_STEP_NS);
+        sizedNs = nowNs;
+        boolean awaitsCredit = answeredTo == 0 && holdLeftNs > 0;
         int sharers = connection.requests.credit.bytes() < SMALL_CREDIT_BYTES ? liveIds.size() : backlogged.size();
         roomBytes = jammed ? ROOM_BYTES : (awaitsCredit ? 0 : sharedRoomBytes) / Math.max(1, sharers);
     }

@@ -4,6 +4,7 @@ import static io.kestrel.sim.seeds.Seeds.progress;
 import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
+import static io.kestrel.sim.world.World.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
@@ -243,6 +244,26 @@ class FairShareTest {
 
         while (!caller.isHeld()) {
             caller.publish(new byte[120]);
+        }
+        rig.world.runFor(6 * SECOND);
+
+        assertThat(caller.count(Outcome.Sequenced.class)).isEqualTo(caller.outcomes.size());
+    }
+
+    @Test
+    void gatewayWhoseProcessStartsSlowlyLosesNothingUnderASmallCap() {
+        Key key = key();
+        rig.administer(rig.nodeKey, AdminChange.cap(key.grant().keyId(), 2000));
+        Program program = rig.outside.start("gateway");
+        PlainClient.Caller caller = new PlainClient(program, rig.cluster, key, 5 * SECOND).gateway(1);
+        program.tasks().forEach(task -> task.hold(2 * SECOND));
+        rig.world.runFor(2 * SECOND);
+
+        for (int i = 0; i < 1000; i++) {
+            rig.world.runFor(20 * US);
+            while (!caller.isHeld()) {
+                caller.publish(new byte[120]);
+            }
         }
         rig.world.runFor(6 * SECOND);
 
