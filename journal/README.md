@@ -170,6 +170,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Slow new files](slow-new-files.md)
 - [A copy on a full host](a-copy-on-a-full-host.md)
 - [The backlog of an outage](the-backlog-of-an-outage.md)
+- [Asking a slow node](asking-a-slow-node.md)
 - [A runaway that pulses](pulsing-runaways.md)
 - [Queues bounded in time](queues-bounded-in-time.md)
 - [A full connection: who waits, and where](a-full-connection.md)

@@ -407,6 +407,9 @@ public final class Connection implements AutoCloseable {
     private int readAnswers(NodeSession line) {
         Pipe pipe = line.answers();
         int count = pipe == null ? 0 : pipe.readable() / Answer.BYTES;
+        if (count > 0) {
+            line.onHeard(requests.nowNs);
+        }
         for (int i = 0; i < count && !closed && line.answers() == pipe; i++) {
             Answer kind = Answer.kind(pipe.in(), pipe.consumed());
             if (kind == Answer.UNKNOWN_MANDATORY) {

@@ -22,6 +22,8 @@ public final class Handshake {
     /** As many as a server that is paused for 40 s finds waiting. */
     private static final int MAX_QUEUED_HELLOS = 256;
 
+    public final AnswerTime answerTime = new AnswerTime();
+
     private final long id;
     private final Key key;
     private final long server;
@@ -224,7 +226,9 @@ public final class Handshake {
         unansweredNewHellos = Math.min(MAX_QUEUED_HELLOS, unansweredNewHellos + (seemsOlder ? 0 : 1));
         seemsOlder = false;
         probe.onRequest(wire, nowNs);
-        dueNs = nowNs + Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
+        answerTime.onAsked(nowNs);
+        long backoffNs = Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
+        dueNs = nowNs + Math.max(backoffNs, answerTime.gapNs());
     }
 
     /** Takes the open datagram, and returns the new session if it completes the handshake. */
@@ -255,6 +259,7 @@ public final class Handshake {
             }
         } else if (type == WelcomeDecoder.TEMPLATE_ID && wire.read(welcome)) {
             if (welcome.session() == id && welcome.attempt() == attempt && wire.authenticate(helloKey)) {
+                answerTime.onAnswered(nowNs);
                 running = false;
                 rejection = null;
                 fullEpoch = 0;
@@ -315,6 +320,7 @@ public final class Handshake {
      */
     private void onChallenge(long nowNs) {
         if (cookie == 0) {
+            answerTime.onAnswered(nowNs);
             windowBytes = challenge.windowBytes();
             target = keepsTarget ? target : Address.withPort(server, challenge.port() & 0xFFFF);
             tries = 0;

@@ -17,6 +17,8 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     private static final int PROBE = 2;
     /** The sender has heard nothing since its last probe. */
     private static final int UNANSWERED = 4;
+    /** The piece answers a probe. Version 8 never says so. */
+    private static final int ANSWER = 8;
 
     private static final int BURST_BYTES = 64 << 10;
     /** A run of datagrams crosses the kernel as one. So the longer the pace, the longer the run that need not wait for it: by a datagram for each of these. */
@@ -34,7 +36,8 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     private final PieceEncoder encoder = new PieceEncoder();
     private final PieceDecoder decoder = new PieceDecoder();
 
-    private boolean replyOwed;
+    private boolean windowOwed;
+    private boolean isProbed;
     private boolean probeOwed;
     private boolean isUnanswered;
     private long inTouchNs = Long.MIN_VALUE;
@@ -106,9 +109,14 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
             inTouchNs = atNs;
         }
         isUnanswered = false;
-        replyOwed |= (decoder.flags() & PROBE) != 0;
+        isProbed |= (decoder.flags() & PROBE) != 0;
         paceNs = TimeUnit.MICROSECONDS.toNanos(decoder.paceUs());
         return true;
+    }
+
+    /** Just after {@link #onPiece}: whether a probe caused that piece. Any other may have been on its way already, or follow a lost probe. */
+    public boolean wasAnswerToProbe() {
+        return (decoder.flags() & ANSWER) != 0;
     }
 
     /** When the other end last showed that it hears this one, and that what it sends gets through. */
@@ -119,7 +127,7 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     /** From now on it receives into that ring, and offers the other end a window to match. */
     public void widenIn(Ring wide) {
         replaceRings(out(), wide);
-        replyOwed = true;
+        windowOwed = true;
     }
 
     /**
@@ -131,7 +139,7 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
             return false;
         }
         replaceRings(out(), narrow);
-        replyOwed = true;
+        windowOwed = true;
         return true;
     }
 
@@ -191,11 +199,12 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
             nextSendNs = waiting > BURST_BYTES ? atNs : atNs + paceNs;
         }
         boolean windowOpened = consumed() - toldConsumed >= in().capacity() / 4;
-        if (replyOwed || probeOwed || windowOpened || atNs >= receiveWindow.nakDueNs()) {
-            begin(sendWindow.sent(), direction | (probeOwed ? PROBE : 0))
+        if (windowOwed || isProbed || probeOwed || windowOpened || atNs >= receiveWindow.nakDueNs()) {
+            begin(sendWindow.sent(), direction | (probeOwed ? PROBE : 0) | (isProbed ? ANSWER : 0))
                     .gaps((byte) receiveWindow.writeGaps(wire, atNs));
             isUnanswered |= probeOwed;
-            replyOwed = false;
+            windowOwed = false;
+            isProbed = false;
             probeOwed = false;
             session.send(wire, socket);
             return true;

@@ -34,7 +34,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class NodeSession {
     private static final long KEEP_ALIVE_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long MAX_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int PROBES_PER_SILENCE = 4;
     private static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final int MIN_WINDOW_BYTES = 1 << 10;
     private static final int MAX_WINDOW_BYTES = 256 << 20;
@@ -263,23 +264,31 @@ public final class NodeSession {
                     wideOut = wideOut == null ? new Ring(memory.allocate(UdpPipe.WIDE_WINDOW_BYTES)) : wideOut;
                     udp.widenOut(wideOut);
                 }
-                silentSinceNs = NOT_WAITING;
-                if (nowNs < offerAgainNs && (route == null || !route.isSwitching())) {
-                    handshake.abandon();
+                if (udp.wasAnswerToProbe()) {
+                    handshake.answerTime.onAnswered(nowNs);
                 }
+                onHeard(nowNs);
             }
         }
     }
 
-    /** Probes unless it has just done so. The longer the node has been silent, the more rarely. */
+    /** Any answer shows that the node has this session, whichever way it has come. */
+    public void onHeard(long nowNs) {
+        silentSinceNs = NOT_WAITING;
+        if (nowNs < offerAgainNs && (route == null || !route.isSwitching())) {
+            handshake.abandon();
+        }
+    }
+
+    /** Probes unless it has just done so. The longer the node has been silent, or takes to answer, the more rarely. */
     public void probe(long gapNs, long nowNs) {
         // The relay repairs a tunnel's losses. Were its gateways to probe too, thousands would do so at each stall of
         // the leader.
         if (isRelayed() && silentSinceNs == NOT_WAITING && nowNs - probedNs < KEEP_ALIVE_NS) {
             return;
         }
-        long silenceNs = silentSinceNs == NOT_WAITING ? 0 : nowNs - silentSinceNs;
-        if (session != null && nowNs - probedNs >= Math.max(gapNs, Math.min(MAX_PROBE_GAP_NS, silenceNs))) {
+        if (session != null && nowNs - probedNs >= probeGapNs(gapNs, nowNs)) {
+            handshake.answerTime.onAsked(nowNs);
             udp.probe();
             probedNs = nowNs;
             silentSinceNs = Math.min(silentSinceNs, nowNs);
@@ -302,8 +311,9 @@ public final class NodeSession {
                     ? nowNs
                     : offerAgainNs;
         }
-        boolean silent = silentSinceNs != NOT_WAITING;
-        if (session == null || (silent && nowNs - silentSinceNs >= SILENCE_NS) || nowNs >= offerAgainNs) {
+        boolean isSilent = silentSinceNs != NOT_WAITING;
+        boolean seemsLost = isSilent && nowNs - silentSinceNs >= handshake.answerTime.patienceNs(SILENCE_NS);
+        if (session == null || seemsLost || nowNs >= offerAgainNs) {
             handshake.start(nowNs);
         }
         long routeDueNs = route == null || session == null ? Long.MAX_VALUE : route.poll(session, nowNs);
@@ -318,13 +328,13 @@ public final class NodeSession {
             session.send(wire, socket);
         }
         // Only a probe reveals that a new leader's announcement was lost, so probes keep the pace of presence.
-        long gapNs = silent && nowNs - silentSinceNs < SILENCE_NS ? MAX_PROBE_GAP_NS : presenceGapNs;
+        long gapNs = isSilent && !seemsLost ? PROBE_GAP_NS : presenceGapNs;
         probe(gapNs, nowNs);
         if (pipe != null && pipe != udp) {
             pipe.flush(nowNs);
         }
         udp.flush(nowNs);
-        long nextProbeNs = probedNs + (probedNs == nowNs ? MAX_PROBE_GAP_NS : gapNs);
+        long nextProbeNs = probedNs + probeGapNs(probedNs == nowNs ? PROBE_GAP_NS : gapNs, nowNs);
         return Math.min(Math.min(handshakeDueNs, udp.dueNs()), nextProbeNs);
     }
 
@@ -349,6 +359,13 @@ public final class NodeSession {
             nodesMemory = via == Via.SHM ? memory.under(TextWords.toText(folderWords.toLongArray())) : memory;
             folderWords.clear();
         }
+    }
+
+    /** Exponential backoff: the gap doubles at first, and then is a part of the silence. It never exceeds a keep-alive's. */
+    private long probeGapNs(long wantedNs, long nowNs) {
+        long silenceNs = silentSinceNs == NOT_WAITING ? 0 : nowNs - silentSinceNs;
+        long backoffNs = Math.max(Math.min(PROBE_GAP_NS, silenceNs), silenceNs / PROBES_PER_SILENCE);
+        return Math.max(wantedNs, Math.min(presenceGapNs, Math.max(backoffNs, handshake.answerTime.gapNs())));
     }
 
     /** Returns when to call again. */

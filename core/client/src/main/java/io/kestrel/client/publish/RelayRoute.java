@@ -139,7 +139,7 @@ final class RelayRoute {
         region.request(session.id(), node, Address.port(session.address()) - firstLanePort);
         offer.stopWaiting();
         state = State.OFFERED;
-        giveUpNs = nowNs + OFFER_TIMEOUT_NS;
+        giveUpNs = nowNs + handshake.answerTime.patienceNs(OFFER_TIMEOUT_NS);
     }
 
     private Memory.Offer tryOffer() {

@@ -86,7 +86,8 @@ final class LaneLink implements AutoCloseable {
     }
 
     boolean hasFailed(long nowNs) {
-        return isBroken || isStarved() || nowNs - Math.min(inTouchNs(), unacknowledgedSinceNs) > TIMEOUT_NS;
+        long silenceNs = nowNs - Math.min(inTouchNs(), unacknowledgedSinceNs);
+        return isBroken || isStarved() || silenceNs > session.handshake.answerTime.patienceNs(TIMEOUT_NS);
     }
 
     /** Moves bytes both ways, and returns whether there were any. */
