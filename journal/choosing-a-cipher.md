@@ -149,3 +149,24 @@ A throw-away build of 08f804869 set `Encryption.SINCE_VERSION` to 10, so that al
 | | encrypted | 1.40 / 5.4 | 4.65 | 23 |
 
 Only the third pair had like conditions. There encryption cost 7% of the p50, 1% of the p99 and 6% of the highest rate. So the loss of 25 to 40% is no longer seen, but one pair cannot settle an aim of 5%. A relay's sending rate was not compared.
+
+### Five more pairs
+
+The same throw-away change was made to 900b635e2, and took turns with it on 32 cores of Zen 3, with libgcrypt. *Peak* had `--warmup 10s --seconds 6` on disk, and *highest* offered 9M from 8 sockets for 3 s.
+*Relay* is the run above with 24 subscribers, which asks one thread for 12M deliveries a second. Cells are *the old tag; encrypted*. No run broke a promise.
+
+| round | peak, p50 in µs | peak, p99 in µs | highest, M a second | relay, M deliveries a second | core-seconds withheld |
+|---|--:|--:|--:|--:|--:|
+| 1 | 2,114; 1,381 | 11,051; 5,042 | 5.0; 4.4 | 9.5; 8.2 | 78; 7.7 |
+| 2 | 1,038; 996 | 2,736; 2,931 | 6.2; 7.6 | 11.6; 9.2 | 1.7; 0.5 |
+| 3 | 1,077; 1,083 | 3,416; 4,460 | 5.4; 5.0 | 11.8; 8.3 | 4.3; 3.0 |
+| 4 | 930; 973 | 2,312; 2,884 | 6.9; 7.4 | 11.7; 11.0 | 0.8; 0.5 |
+| 5 | 807; 891 | 1,971; 2,372 | 6.2; 4.8 | 11.9; 10.5 | 0.2; 0.4 |
+| the cost, over rounds 2 to 5 | **2%**; at worst 10% | **21%**; at worst 31% | **none**; at worst 22% | **17%**; at worst 30% | |
+| the aim | 5% | 5% | 10% | 20% | |
+
+Round 1 is left out of the cost, since its first half lost far more time to the host; its first run of the peak was made again, after 2,417 / 11,125.
+
+- **The p99 misses its aim,** in all four pairs, by 0.2 to 1.0 ms. That was not traced. The encrypted run always came second, and the machine grew quicker from round to round, so the order does not explain it.
+- The highest rate scatters by a quarter within each build, so these runs only show that the cost is smaller than that.
+- The relay's cost is a lower bound, as the old tag came within 1 to 3% of all that was offered.
