@@ -141,3 +141,19 @@ In a profile on a crowded machine, the working samples were 464 on the copy's th
 The same seed on cores of its own ran for 120 s and broke no promise, with 60,590 outputs taken early and 21 faults of the copies. The simulator's random runs have no service, so the two scripted tests with random faults also ran on 200 further seeds each.
 One of those 400 failed: on seed 197 of `EarlyOutputTest`, every output was taken once and in order, but none early, and the test demands one. Its 30 faults come within a second, and the trace shows the copies waiting for inputs, not for the twin.
 On 24 seeds around it, the early outputs were 30 to 444 of 600 with one thread, and otherwise 112 to 378 with two.
+
+## One result for an order, at the peak
+
+This had been measured only with one thread, which stayed seconds behind. These runs had 400 sockets on disk, on a quiet 32-core machine, with `--service-copies 1 --subscribers 0 --warmup 12s --seconds 4`.
+Two builds whose services hardly differ took turns, 900b635e2 first. All six held 2M, and no result was wrong. Cells are p50 / p99 in ms.
+
+| run | acknowledgment | early result | the ratio | result in the log |
+|---|--:|--:|--:|--:|
+| 1 | 1.42 / 4.5 | 1.70 / 8.8 | 1.20 / 2.0 | 3.5 / 16 |
+| 2 | 1.35 / 6.5 | 1.67 / 120 | 1.24 / 19 | 3.5 / 143 |
+| 3 | 1.32 / 5.1 | 1.59 / 8.1 | 1.20 / 1.6 | 3.3 / 29 |
+| 4 | 1.33 / 5.4 | 1.62 / 6.2 | 1.22 / 1.15 | 3.5 / 14 |
+| 5 | 1.21 / 4.0 | 1.41 / 5.2 | 1.17 / 1.3 | 2.8 / 17 |
+| 6 | 2.4 / 15 | 4.0 / 74 | 1.67 / 4.8 | 10 / 96 |
+
+**The aim of 1.15 is missed,** narrowly at the median. The two long tails were not traced, and both are the later build's. A copy that is nearly full would work off any stall slowly.

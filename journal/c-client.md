@@ -75,6 +75,8 @@ when a message was due. All of it shared 16 cores of an AMD EPYC, of which 1.5 w
 - **Up to 100k a second, C adds at most 2 µs to an acknowledgment and 6 to a delivery.** The floor is a cache line's trip between cores for each ring, which we put at 0.3 µs in all and did not measure.
 - **At 2M the aim of 10 µs was met in one pair of four.** C's own runs differ by more than that. In the five later ones, the relay's two threads slept under 60 times a second, and waited for a core for up to 6% of the time.
   The likely cause is the crowded host, but that was not shown.
+  Six later pairs had a quiet host of 32 cores. C's median less Java's was +2.5, -1.4, -3.4, +7.9, +12 and +8.9 µs for acknowledgments, and +2.9, -6.6, -5.3, +18, +14 and +13 for deliveries.
+  **So the means, +4 and +6, meet the aim, and three pairs do not.** Java's own median moved from 58 to 70 µs between runs, and C's from 66 to 73.
 - **Unlimited, one C thread publishes and reads 4.1, 5.2, 5.2, 5.2 and 5.4M a second each way;** Java's one run reached 5.4M. The C thread then spends 61% of its time reading the clock, three times for each message, and 17% copying.
   A coarse clock would win that back, but the aim is met twice over, and staleness is judged by this clock.
 - A key that may read only its own messages, whose session reads over UDP, held 2M with a delivery's p50 of 185 µs. Messages of 64 KiB at 5,000 a second took 587 µs against Java's 552, without spinning.
