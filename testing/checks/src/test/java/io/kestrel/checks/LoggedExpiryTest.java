@@ -16,6 +16,8 @@ import io.kestrel.client.status.NodeState;
 import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
+import java.util.stream.Stream;
+import io.kestrel.client.Cluster;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.integrity.ArchiveStatusClient;
 import io.kestrel.server.replica.StartMode;
@@ -137,6 +139,26 @@ class LoggedExpiryTest extends LossScenario {
             cluster.world.runFor(SECOND);
         }
         requireWithheld();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newStandbyCatchesUpBesideWhatIsWithheldAndThenWithholdsItToo(boolean hasColdTier) {
+        leaveOrderWithOneFollower(hasColdTier);
+
+        Site standby = cluster.new Site(3, cluster.fabric.addMachine());
+        MemberChange addition = MemberChange.add(Address.toString(standby.host.address(7000)));
+        Cluster grown = new Recoveries(cluster).changeMembers(addition);
+        standby.start(grown, StartMode.NORMAL);
+        long last = writer.acknowledged.lastKey();
+        cluster.await("the standby is level", () -> standby.state().durable() > last);
+        cluster.world.runFor(SECOND);
+
+        List<Disaster.Reader> readers = Stream.of(From.START, From.position(0))
+                .map(from -> cluster.new Reader(cluster.outside, from, List.of(grown.feedAddress(standby.id))))
+                .toList();
+        cluster.world.runFor(5 * SECOND);
+        assertThat(readers).map(reader -> reader.delivered.headMap(CUT).size()).containsOnly(0);
     }
 
     @ParameterizedTest

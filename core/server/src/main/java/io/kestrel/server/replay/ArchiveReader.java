@@ -140,6 +140,10 @@ public final class ArchiveReader {
         return request;
     }
 
+    boolean withholds(long position) {
+        return position < withheldEnd.getAsLong() && position >= oldest();
+    }
+
     private Place unlessWithheld(Place place) {
         boolean isFound = place != null && place.result() == Place.Result.FOUND;
         return isFound && place.position() < withheldEnd.getAsLong() ? ReadContext.UNAVAILABLE : place;
@@ -152,7 +156,7 @@ public final class ArchiveReader {
 
     /** Its result is as {@link StreamReader#read} returns. */
     ReadRequest<Integer> read(ReadClass readClass, Object reader, long start, UnsafeBuffer into, Network asker) {
-        if (readClass == ReadClass.REPLAY && start < withheldEnd.getAsLong() && start >= oldest()) {
+        if (readClass == ReadClass.REPLAY && withholds(start)) {
             return ReadRequest.done(StreamReader.UNREADABLE);
         }
         return submit(

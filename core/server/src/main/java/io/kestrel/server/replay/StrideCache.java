@@ -93,6 +93,7 @@ public final class StrideCache {
 
         private final Partition home;
         private final boolean mayRide;
+        private final boolean isMember;
 
         /** The ring of the sweep that has what it last asked for, or null. */
         private TermBuffers sweep;
@@ -107,10 +108,11 @@ public final class StrideCache {
         private Slot last;
         private Partition lastPartition;
 
-        private Ticket(Partition home, boolean mayRide) {
+        private Ticket(Partition home, boolean mayRide, boolean isMember) {
             this.rider = archive.sweeper.newRider(home == ofRelays);
             this.home = home;
             this.mayRide = mayRide;
+            this.isMember = isMember;
         }
 
         /** Null until the stride has been read, or has failed to be. */
@@ -124,7 +126,7 @@ public final class StrideCache {
                 leaveQueue();
                 return null;
             }
-            Partition partition = sweep != null ? ofRiders : isCold ? cold : home;
+            Partition partition = partitionFor(stride, isCold);
             if (askedNs == NONE) {
                 partition.forgetIdle(nowNs);
             }
@@ -181,6 +183,14 @@ public final class StrideCache {
             leaveQueue();
         }
 
+        /** A member must copy even what is withheld from readers, so it reads that into slots which no reader shares. */
+        private Partition partitionFor(long stride, boolean isCold) {
+            if (isMember && archive.withholds(stride)) {
+                return ofPeers;
+            }
+            return sweep != null ? ofRiders : isCold ? cold : home;
+        }
+
         /** What is to be repaired comes before what is new. */
         private void awaitSlot(Partition partition, long stride) {
             if (queuedAt == partition && stride >= wanted && wanted >= geometry.strideStart(received)) {
@@ -233,12 +243,13 @@ public final class StrideCache {
     public Ticket ticket(Grant grant) {
         return new Ticket(
                 grant.role() == Grant.Role.NODE ? ofPeers : grant.keepsCopy() ? ofRelays : ofSubscribers,
-                grant.role() != Grant.Role.NODE && grant.role() != Grant.Role.ADMIN);
+                grant.role() != Grant.Role.NODE && grant.role() != Grant.Role.ADMIN,
+                grant.role() == Grant.Role.NODE);
     }
 
     /** No commit waits for a standby, so it reads as a relay does, with what the log's writes leave. */
     public Ticket ticketOfStandby() {
-        return new Ticket(ofRelays, false);
+        return new Ticket(ofRelays, false, true);
     }
 
     /** Gives free slots to those that have waited longest. It is called after each of the feed's cycles. */
