@@ -149,6 +149,18 @@ class ExpiryBesideForkTest extends ForkScenario {
         assertThat(cluster.bucket.objects().keySet()).containsAll(onlyTrue);
     }
 
+    /** Only the far node has the fork's old seals, so the first majority to answer has none. */
+    @Test
+    void forkWithTwoNewDisksDeletesNoObjectThatOnlyTheTrueStreamHasWhileItsThirdNodeIsFarAway() {
+        forkAndOrderAndReplaceDisks(2);
+        List<String> onlyTrue = objectsOfTheTrueStreamAlone();
+        cluster.sites.subList(1, 3).forEach(site -> cluster.fabric.lengthen(site(0).host, site.host, 80_000_000));
+
+        startTheForkOnTheRealStore(cluster.cluster);
+
+        assertThat(cluster.bucket.objects().keySet()).containsAll(onlyTrue);
+    }
+
     /** The fork is a little longer, so its own segments come to follow the true stream's in the store. */
     @Test
     void forksNodesExpireNoObjectThatOnlyTheTrueStreamHasByAShorterRetention() {
@@ -295,6 +307,20 @@ class ExpiryBesideForkTest extends ForkScenario {
         fork(true, false, () -> {
             cluster.writer(6).publish(extraMessages).program.kill();
             new ExpiryOperator(cluster).expireBefore((long) segments * SEGMENT_BYTES);
+        });
+        cluster.world.runFor(30 * SECOND);
+    }
+
+    private void forkAndOrderAndReplaceDisks(int disks) {
+        fork(true, false, () -> {
+            cluster.writer(6).publish(2400).program.kill();
+            new ExpiryOperator(cluster).expireBefore(40L * SEGMENT_BYTES);
+            for (Site site : cluster.sites.subList(3 - disks, 3)) {
+                site.wipe();
+                site.start();
+                cluster.awaitHealthy();
+                cluster.world.runFor(2 * SECOND);
+            }
         });
         cluster.world.runFor(30 * SECOND);
     }

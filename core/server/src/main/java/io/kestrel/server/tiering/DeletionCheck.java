@@ -55,7 +55,7 @@ final class DeletionCheck {
         if (polled.isEmpty()) {
             return false;
         }
-        boolean hasPassed = poll.hasPassed();
+        boolean hasPassed = poll.hasPassed(nowNs >= pollEndsNs);
         if (!hasPassed && nowNs < pollEndsNs) {
             polled.forEach(seal -> job.parts.digester.doubt(seal.segment()));
             return false;

@@ -49,10 +49,10 @@ final class SealPoll {
         });
     }
 
-    /** A majority bears each seal; or, as after a restore, a majority has answered and no voter has another. */
-    synchronized boolean hasPassed() {
+    /** A majority bears each seal; or, as after a restore, a majority has answered and in all that time no voter had another. */
+    synchronized boolean hasPassed(boolean isOver) {
         return tallies.values().stream()
-                .allMatch(tally -> members.hasMajorityIn(tally.opponents == 0 ? tally.answers : tally.bearers));
+                .allMatch(t -> members.hasMajorityIn(isOver && t.opponents == 0 ? t.answers : t.bearers));
     }
 
     synchronized boolean isOpposed() {
