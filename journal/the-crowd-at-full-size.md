@@ -125,3 +125,7 @@ With 5,000, an acknowledgment's p99 was 24 ms, and no stage stood out: 7 ms befo
 **What stands in the way.** 2,000 checksums are within a tenth of this host's limit, which leaves 8 cores for all else and nothing for catching up. A relay's restart then starves the cluster. That job needs a second host.
 With 5,000, a group is 65% busy on average, but some were far slower than others, and a group that is nearly full takes half a minute to make up two seconds. We did not find whether that is the core's other thread or the compiler.
 We did not run the crowd on separate hosts.
+
+## The one slow group
+
+**The question for a borrowed machine.** Why is one group of sixteen sometimes too slow, when the mean is 65% busy (slow-893)? It has shown only with all 5,000 at the peak, which fill 32 cores, and our own machine was full. One machine answers it.
