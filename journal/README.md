@@ -324,5 +324,6 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [An independent check of the C client, feeds, jumbo frames and the index](check-of-c-feeds-and-jumbo-frames.md)
 - [An independent check of the changes since fed69beb](check-of-the-last-changes-to-0.3.0.md)
 - [An independent check of the venue's parts, as a new user](check-of-the-venue-as-a-stranger.md)
+- [An independent check of the release, as a new user](check-of-the-release-as-a-stranger.md)
 - [The venue's loose ends](the-venues-loose-ends.md)
 - [The earlier bugs' cases, the model and the release, on 0.3.0](old-cases-on-0.3.0.md)
