@@ -18,7 +18,7 @@ import org.junit.platform.commons.support.AnnotationSupport;
  */
 public final class CoreSharing implements BeforeAllCallback, BeforeEachCallback, ClassOrderer {
     private static final String THRIFTY_FLAGS =
-            "-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:-AlwaysPreTouch -XX:+UseSerialGC"
+            "-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:-AlwaysPreTouch " + ClassArchive.COLLECTOR
                     + " -XX:CompileCommand=quiet -XX:CompileCommand=CompileThresholdScaling,io.kestrel.*::*,1.0";
 
     /** Each has a test of about a minute, which would otherwise end the run with the other cores idle. */
@@ -44,6 +44,13 @@ public final class CoreSharing implements BeforeAllCallback, BeforeEachCallback,
         }
     }
 
+    /** Once the test has had its say on the jar and the flags. */
+    static void offerArchive(ProcessBuilder program) {
+        if (Boolean.TRUE.equals(IS_THRIFTY.get())) {
+            ClassArchive.offerTo(program);
+        }
+    }
+
     /** For a program that is started without the launcher. */
     static String compilerFlag() {
         return "-XX:TieredStopAtLevel=" + (Boolean.TRUE.equals(IS_THRIFTY.get()) ? 1 : 4);
@@ -57,9 +64,11 @@ public final class CoreSharing implements BeforeAllCallback, BeforeEachCallback,
 
     @Override
     public void beforeAll(ExtensionContext context) {
-        ClassArchives.makeIfStale();
         IS_THRIFTY.set(!AnnotationSupport.isAnnotated(context.getRequiredTestClass(), AsInProduction.class)
                 && !AnnotationSupport.isAnnotated(context.getTestMethod(), AsInProduction.class));
+        if (IS_THRIFTY.get()) {
+            ClassArchive.makeIfStale();
+        }
     }
 
     @Override

@@ -33,7 +33,7 @@ public final class Run implements AutoCloseable {
             name = String.join(" ", builder.command());
             out = Files.createTempFile(folder, builder.command().get(1) + "-", ".out");
             err = Path.of(out.toString().replaceFirst("out$", "err"));
-            ClassArchives.offerTo(builder);
+            CoreSharing.offerArchive(builder);
             process = builder.command(CoreSharing.withPriority(builder.command()))
                     .redirectOutput(out.toFile())
                     .redirectError(err.toFile())

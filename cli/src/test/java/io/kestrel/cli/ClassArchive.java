@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,61 +13,56 @@ import java.util.Set;
 import org.agrona.IoUtil;
 
 /**
- * The JVM's archives of the classes that {@code kestrel.jar} loads, which halve the cost of starting a program. They are
- * made beside the jar, from a short run of the common verbs. Each collector needs its own. See journal/ci-time.md.
+ * The JVM's archive of the classes that {@code kestrel.jar} loads, which halves the cost of starting a program. It is made
+ * beside the jar, from a short run of the common verbs. Tests that are {@link AsInProduction} go without. See journal/ci-time.md.
  */
-final class ClassArchives {
+final class ClassArchive {
+    static final String COLLECTOR = "-XX:+UseSerialGC";
+
     private static final String OPTIONS = "KESTREL_JAVA_OPTS";
     private static final String JAR = System.getenv("KESTREL_JAR");
-    private static final Path SERIAL = Path.of(JAR + ".serial.jsa");
-    private static final Path ZGC = Path.of(JAR + ".zgc.jsa");
-    private static final Set<String> SERVERS = Set.of("node", "relay");
+    private static final Path FILE = Path.of(JAR + ".jsa");
 
-    /** Their programs would inherit an archive that was made for another collector. */
-    private static final Set<String> STARTING_OTHERS = Set.of("dev", "demo", "bench", "chaos", "sim");
+    private static volatile boolean isMade;
 
-    private static volatile boolean areMade;
+    private ClassArchive() {}
 
-    private ClassArchives() {}
-
-    /** Does nothing unless that runs a verb of this build through the launcher. */
+    /** Does nothing unless that runs a verb of this build through the launcher, with the collector of the archive. */
     static void offerTo(ProcessBuilder program) {
         List<String> words = program.command();
         Map<String, String> environment = program.environment();
-        if (areMade
+        if (isMade
                 && words.getFirst().equals(System.getProperty("kestrel.launcher"))
                 && JAR.equals(environment.get("KESTREL_JAR"))
-                && !STARTING_OTHERS.contains(words.get(1))) {
-            String options = environment.getOrDefault(OPTIONS, "");
-            boolean usesZgc = SERVERS.contains(words.get(1)) && !options.contains("+UseSerialGC");
-            environment.put(OPTIONS, options + " -XX:SharedArchiveFile=" + (usesZgc ? ZGC : SERIAL));
+                && environment.getOrDefault(OPTIONS, "").contains(COLLECTOR)) {
+            environment.merge(OPTIONS, " -XX:SharedArchiveFile=" + FILE, String::concat);
         }
     }
 
     static synchronized void makeIfStale() {
-        if (!areMade && (isStale(SERIAL) || isStale(ZGC))) {
+        if (!isMade && FILE.toFile().lastModified() <= new File(JAR).lastModified()) {
             Path folder = ProcessCluster.temporaryFolder();
             try {
                 Path classes = Files.write(folder.resolve("classes"), classesOfAShortRun(folder));
-                try (Run serial = dump(classes, SERIAL, "-XX:+UseSerialGC", "-XX:+AOTClassLinking");
-                        Run zgc = dump(classes, ZGC, "-XX:+UseZGC")) {
-                    serial.succeeds();
-                    zgc.succeeds();
+                ProcessBuilder dump = new ProcessBuilder(
+                        System.getProperty("java.home") + "/bin/java",
+                        "-Xshare:dump",
+                        COLLECTOR,
+                        "-XX:+AOTClassLinking",
+                        "-XX:SharedClassListFile=" + classes,
+                        "-XX:SharedArchiveFile=" + folder.resolve("archive"),
+                        "--class-path=" + JAR);
+                try (Run run = new Run(folder, dump)) {
+                    run.succeeds();
                 }
-                for (Path archive : List.of(SERIAL, ZGC)) {
-                    Files.move(folder.resolve(archive.getFileName()), archive, StandardCopyOption.REPLACE_EXISTING);
-                }
+                Files.move(folder.resolve("archive"), FILE, StandardCopyOption.REPLACE_EXISTING);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             } finally {
                 IoUtil.delete(folder.toFile(), false);
             }
         }
-        areMade = true;
-    }
-
-    private static boolean isStale(Path archive) {
-        return archive.toFile().lastModified() <= new File(JAR).lastModified();
+        isMade = true;
     }
 
     private static Set<String> classesOfAShortRun(Path folder) throws IOException {
@@ -95,16 +89,5 @@ final class ClassArchives {
                     .forEach(line -> classes.add(line.replaceFirst(" id: \\d+", "")));
         }
         return classes;
-    }
-
-    private static Run dump(Path classes, Path archive, String... flags) {
-        List<String> command = new ArrayList<>(List.of(
-                System.getProperty("java.home") + "/bin/java",
-                "-Xshare:dump",
-                "-XX:SharedClassListFile=" + classes,
-                "-XX:SharedArchiveFile=" + classes.resolveSibling(archive.getFileName()),
-                "--class-path=" + JAR));
-        command.addAll(List.of(flags));
-        return new Run(classes.getParent(), new ProcessBuilder(command));
     }
 }
