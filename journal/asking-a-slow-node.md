@@ -42,7 +42,7 @@ Cells are the seconds until all is normal in that test. Each row keeps the chang
 | An answer within 10 ms counts as prompt (11 and 15 seeds). | 3.5 to 5.1 | 3.2 to 6.4 |
 
 **A wrong guess** was that any piece could time a probe. Answers to earlier messages keep coming from a lane that is far behind, so it seemed prompt.
-A piece without bytes was not proof either. After a lost probe the next one passed for a late answer, and `ForwardingTest` had a p99 of 41 ms under loss, against its limit of 30. So the answer now has a flag, which an earlier client ignores. An earlier node does not set it, and only its handshakes are timed.
+A piece without bytes was not proof either. After a lost probe the next one passed for a late answer, and `ForwardingTest` had a p99 of 41 ms under loss, against its limit of 30. So the answer now has a flag, which an earlier client ignores. An earlier node does not set it, so there any piece without bytes counts. We first timed only its handshakes, and an independent reader saw that one slow handshake would then slow the session's probes for good.
 The fourth row was made for the real trace's failed links, and the simulator shows no gain from it. The fifth was found by the test: gateways left the relay one by one, since a few keep-alives had overflowed while their messages were being answered.
 The sixth gives a little back. Without it, gateways whose lane ran in slices of 4 ms repaired their losses too slowly, and `BacklogTest` failed.
 The last leaves a prompt cluster's timers as they were. Without it one seed of `FullLinkTest` kept 94.5% of its rate, where 95% is the limit, and with it eight keep 95.9 to 98.8%. Taking 10 ms off every answer's time instead cost up to 9 s here.
@@ -56,3 +56,17 @@ It has a price: on seed 12, which ended those runs early, service was not normal
 | A lane that drops Hellos while it is behind | It cannot tell which are needed without doing the work, and the probes would remain. |
 
 **The cost.** After a slow spell, a repeat can wait for up to 500 ms. That halves with each prompt answer. A node that was slow and then restarts is found up to a second later, and a relay that loses it lets its gateways go that much later.
+
+## The scenario again
+
+Each row is one run of the traced build on 14 cores with ten endless loops, while other work used some of them too. That is an experiment, and not the check. The last fault is a reboot of all voters, and service must be back 10 s after their start.
+
+| build | longest wait before the reboot | first leader after it | tenths of a second with failures | off the relay, before and after the faults | rate, of 30,000 | rules held |
+|---|--:|--:|--:|--:|--:|--:|
+| before | 5.0 s | 10.6 s | 54 | 13, 48 | 27,275 | 28 of 31 |
+| the table's first four rows | 1.9 s | 11.5 s | 39 | 0, 1 | 28,227 | 28 |
+| all | 3.5 s | 8.1 s | 0 | 0, 0 | 29,387 | **30** |
+
+**The rate still fails under that load,** where 29,400 is the limit. And the last run's leader came sooner, which is luck and not this change.
+In the second run, Hellos had all but ended 3 s after the leader came, and probes were a third of what they had been. What remains is a want of cores. Linux gave all four nodes together about two, and their compilers took half.
+So the nodes took 8 to 11 s to start and elect, against 5.5 s on a quiet host, and the sequencer worked off the backlog in cold code on a tenth of a core, for 7 to 8 s.

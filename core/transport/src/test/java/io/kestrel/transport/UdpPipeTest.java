@@ -48,6 +48,32 @@ class UdpPipeTest {
         assertThat(pair.there.doomed).isZero();
     }
 
+    @Test
+    void onlyAProbesAnswerIsTakenForOne() {
+        Pair pair = new Pair(1, 16 << 10);
+        assertThat(unaskedPieceIsTakenForAnAnswer(pair)).isFalse();
+
+        // The asker probes once in that time.
+        while (pair.nowNs < 3 * PROBE_GAP_NS / 2) {
+            pair.step();
+        }
+
+        assertThat(pair.answers).isOne();
+    }
+
+    /** Such a node marks no answer, and a client that timed none would keep a slow handshake's timer for good. */
+    @Test
+    void anyEmptyPieceOfVersionEightIsTakenForAProbesAnswer() {
+        assertThat(unaskedPieceIsTakenForAnAnswer(new Pair(1, 16 << 10, 8))).isTrue();
+    }
+
+    private static boolean unaskedPieceIsTakenForAnAnswer(Pair pair) {
+        pair.answerer.widenIn(Pair.ring(32 << 10));
+        pair.step();
+        pair.step();
+        return pair.answers > 0;
+    }
+
     @Property(tries = 4)
     void windowThatALongPathFillsIsWidenedWithoutLosingAByte(@ForAll long seed, @ForAll boolean isLossy) {
         int ringBytes = 64 << 10;
@@ -182,13 +208,17 @@ class UdpPipeTest {
         final Session asking;
         final Session answering;
         long nowNs;
+        int answers;
         /** Whether it reads after each datagram, as a lane does after each few. */
         boolean isAnswererPrompt;
 
         Pair(long seed, int ringBytes) {
+            this(seed, ringBytes, VersionRange.CURRENT.newest());
+        }
+
+        Pair(long seed, int ringBytes, int version) {
             Grant grant = new Grant(1, Grant.Role.PUBLISH, 1, 1);
             Secret secret = Secret.random(new SplittableRandom(seed));
-            int version = VersionRange.CURRENT.newest();
             asking = new Session(
                     1,
                     1,
@@ -242,6 +272,7 @@ class UdpPipeTest {
                 // Duplicates are let through, so that the pipe itself must cope with them.
                 assertThat(wire.peek((to == asker ? asking : answering).key())).isTrue();
                 assertThat(to.onPiece(nowNs)).isTrue();
+                answers += to == asker && to.wasAnswerToProbe() ? 1 : 0;
                 if (isAnswererPrompt) {
                     use(answerer, 0);
                 }
