@@ -37,7 +37,7 @@ It now ends when the log has the order (`LoggedExpiryTest.whatALegalHoldKeeps...
 
 **Its second bug,** which an independent check found on real processes. A new standby copied nothing while its source withheld, since standbys read through the relays' slots. We had taken the class of a read for who reads.
 A member now reads that range through the voters' slots (`newStandbyCatchesUpBesideWhatIsWithheld...`). That test's first form also showed the window that is left: with a cold tier, readers who were waiting at the new standby got the
-messages before it had compared its log with a peer's. A second later it withheld them. To close that, every node below version 9 would have to refuse replays until it has heard a majority, which breaks reading without one. So that stays as in 0.2.0.
+messages before it had compared its log with a peer's. A second later it withheld them. To close that, every node below version 9 would have to refuse replays until it has heard a majority, which breaks reading without one. So that stays as in 0.2.0, and that form of the test is expected to fail.
 
 **Tests.** `LoggedExpiryTest.upgradedLeaderThatMissed...` was the expected failure. Its first form passed, since a reader from the start found the node that had the order, so it asks every node.
 `earlierReleasesOrderThatIsInNoLog...` and `whatWasWithheld...` add a cold tier, restarts, new disks and both remedies; all failed before the fix. With a cold tier, even the node that had the order had served the store's copy.

@@ -43,6 +43,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoggedExpiryTest extends LossScenario {
     private static final long CUT = 20L * SEGMENT_BYTES;
 
+    private Cluster grown;
+
     private ExpiryOperator operator;
 
     @Test
@@ -145,20 +147,19 @@ class LoggedExpiryTest extends LossScenario {
     @ValueSource(booleans = {false, true})
     void newStandbyCatchesUpBesideWhatIsWithheldAndThenWithholdsItToo(boolean hasColdTier) {
         leaveOrderWithOneFollower(hasColdTier);
-
-        Site standby = cluster.new Site(3, cluster.fabric.addMachine());
-        MemberChange addition = MemberChange.add(Address.toString(standby.host.address(7000)));
-        Cluster grown = new Recoveries(cluster).changeMembers(addition);
-        standby.start(grown, StartMode.NORMAL);
-        long last = writer.acknowledged.lastKey();
-        cluster.await("the standby is level", () -> standby.state().durable() > last);
+        Site standby = addStandby();
+        awaitLevel(standby);
         cluster.world.runFor(SECOND);
 
-        List<Disaster.Reader> readers = Stream.of(From.START, From.position(0))
-                .map(from -> cluster.new Reader(cluster.outside, from, List.of(grown.feedAddress(standby.id))))
-                .toList();
-        cluster.world.runFor(5 * SECOND);
-        assertThat(readers).map(reader -> reader.delivered.headMap(CUT).size()).containsOnly(0);
+        requireWithheldAt(standby);
+    }
+
+    @Test
+    @KnownIssue("other-930")
+    void newStandbyWithholdsTheColdTiersCopyFromReadersThatWaitForIt() {
+        leaveOrderWithOneFollower(true);
+
+        requireWithheldAt(addStandby());
     }
 
     @ParameterizedTest
@@ -496,6 +497,28 @@ class LoggedExpiryTest extends LossScenario {
         witness.start();
         cluster.world.runFor(2 * SECOND);
         return witness;
+    }
+
+    private Site addStandby() {
+        Site standby = cluster.new Site(3, cluster.fabric.addMachine());
+        MemberChange addition = MemberChange.add(Address.toString(standby.host.address(7000)));
+        grown = new Recoveries(cluster).changeMembers(addition);
+        standby.start(grown, StartMode.NORMAL);
+        return standby;
+    }
+
+    private void awaitLevel(Site site) {
+        long last = writer.acknowledged.lastKey();
+        cluster.await("the standby is level", () -> site.state().durable() > last);
+    }
+
+    private void requireWithheldAt(Site standby) {
+        List<Disaster.Reader> readers = Stream.of(From.START, From.position(0))
+                .map(from -> cluster.new Reader(cluster.outside, from, List.of(grown.feedAddress(standby.id))))
+                .toList();
+        awaitLevel(standby);
+        cluster.world.runFor(5 * SECOND);
+        assertThat(readers).map(reader -> reader.delivered.headMap(CUT).size()).containsOnly(0);
     }
 
     private void requireWithheld() {
