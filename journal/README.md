@@ -327,3 +327,4 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [An independent check of the release, as a new user](check-of-the-release-as-a-stranger.md)
 - [The venue's loose ends](the-venues-loose-ends.md)
 - [The earlier bugs' cases, the model and the release, on 0.3.0](old-cases-on-0.3.0.md)
+- [An independent check of holders, silence and withheld orders, with the other features](check-of-holders-and-silence.md)

@@ -2,7 +2,7 @@
 
 **Question.** Has work on 0.3.0 brought back a bug of an earlier release, and does the release open what those stored? An independent check ran what follows, on a host whose load was mostly between 100 and 250.
 
-**Answer.** It found no regression, and everything opened whole. It found one fault in `ops/drill`, and two gaps in the changelog. Not every case was run.
+**Answer.** It found no regression, and everything opened whole. It found one fault in `ops/drill`, and two gaps in the changelog. [A second sitting](#the-second-sitting) took up the cases that were left.
 
 ## The cases
 
@@ -25,8 +25,25 @@ The keys that they make were given `--write all`, and a call of `Host`'s constru
 | `lost-history-object`, `leftover-flag-gives-up-survivor` | No verdict, as a second loss was not accepted. | Outdated by "An `--accept-loss` that has served is ignored until the node has run once without it". Both hold with such a run. |
 | `fix-drops-reports-after-format`, `fix-order-vanishes-after-long-outage`, `shorter-gateway-timeout-silences-live-gateways` | Once each, no verdict, as a new cluster did not start. The nodes' logs were not kept. | **Not explained.** Each held in another run. The test suite, which takes ports from the same range, was running at about those times, so we suspect a taken port. A loop that kept the logs then founded 24 clusters with no failure. |
 
-**Not run,** for lack of time: 111 cases of 9013643, and 21 of 2467017b that are neither losses nor wrong answers. `retries-outlive-an-outage` needs the whole machine at the peak.
+**Not run then,** for lack of time: 111 cases of 9013643, and 21 of 2467017b that are neither losses nor wrong answers. `retries-outlive-an-outage` needs the whole machine at the peak.
 Only 26 runs were on edc19002c, among them four repeats for late changes to silent gateways and host names. No case or power cut saw 4be977e8d, which narrows when the second thread reserves files.
+
+## The second sitting
+
+These ran two at a time on four to six cores, with the same changes to their keys, and without their controls. The build was replaced as main moved on, so a case that was running then may have met both.
+
+| cases of the bugs of | builds | run | hold |
+|---|---|--:|--:|
+| 9013643: the 111 that were left | 900b635e2, 534a4beba, 59817a5db | 111 | 111 |
+| 9013643: two about bare mount points again, as folder stores had changed | 59817a5db | 2 | 2 |
+| 2467017b: those that are neither losses nor wrong answers | 59817a5db, f650f8262 | 11 | 10 |
+
+The first sitting had not kept the names of its 21 unrun cases of 2467017b. They are among 65, so all of those were queued.
+
+| case | what it showed | verdict |
+|---|---|---|
+| `disaster-steps-are-refused` | No verdict, as it reads two pages that have been joined into docs/recovery.md. | It holds when it reads that page. |
+| `hold-on-an-index-loses-its-data` | No verdict, as nothing was deleted from its bucket. | We suspected the new check before deletions, but 900b635e2 did the same. Nodes now ask for locks with HEAD, which the case's stand-in for S3 lacked, and they rightly kept the objects and warned. |
 
 ## The rest
 

@@ -95,7 +95,7 @@ def expired_stays_gone(record: Record) -> int:
 
 @rule(
     2,
-    "an upgraded node that missed the last release's `expire` gives those messages to no reader, relay or standby",
+    "no reader gets what the last release expired from an upgraded node that missed it, or from its relay or standby",
     "expiry-in-an-upgrade",
     forged("while withheld", "", lambda positions: [*positions, 0]),
     forged("while withheld", "", []),
