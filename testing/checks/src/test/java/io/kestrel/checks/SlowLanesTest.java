@@ -33,7 +33,8 @@ class SlowLanesTest {
     private static final long HELLO_NS = 4 * DATAGRAM_NS;
 
     private final Rig rig = new Rig(Rig.realisticSettings(Map.of(), 100 * MS));
-    private final Wire wire = new Wire(rig.outside.start("observer").host(), rig.cluster.settings().datagramBytes());
+    private final Wire wire = new Wire(
+            rig.outside.start("observer").host(), rig.cluster.settings().datagramBytes());
     private final List<Flow> flows = new ArrayList<>();
     private final List<Flow.Socket> besideRelay = new ArrayList<>();
     private final Map<Long, Long> busyUntilNs = new HashMap<>();
