@@ -30,7 +30,7 @@ A throw-away build noted what the source's feed waited for, and `schedstat` was 
 | 0 to 2 or 3 s: it opens its log | The JVM's start. |
 | until 4 to 8 s: it finds the leader, and begins to copy | Forty threads run cold code for the first time, and each gets a tenth of a core or less. The compilers ran on 1.6 cores and waited for over two more. |
 | the next 4 s: 5 to 250 MB/s, while the gap grows to 3 GB | At first cold code. Then the source, a follower whose feeds also serve the relays and subscribers. They took 1.4 cores, and waited for 1.1. |
-| then 450 to 700 MB/s, in a step | The step came when the source's trial of 4 s ended, so we infer that the copy had moved to the leader, whose feeds were mostly idle. The consensus thread now ran for 55% of the time, and waited for a core for 35%. |
+| then 450 to 700 MB/s, in a step | The step came when the source's trial of 4 s ended, so the copy had probably moved to the leader. The compilers may only have finished. The consensus thread now ran for 55% of the time, and waited for a core for 35%. |
 | or else 300 to 400 MB/s to the end | That gains an eighth, which passed the trial. One such copy took 18 s. |
 
 **The disk's scheduler was a wrong guess.** In the median second the feed waited 0 ms for strides, in all twelve runs. Nothing was repaired, and datagrams were of full size. The feed was sending for about two thirds of the time, and waited for the copier's window for the rest.
@@ -49,17 +49,23 @@ Three settings of the JVM took turns within each of five runs, on the same follo
 
 The last row is the fastest, and was not taken: those flags cannot be set later, and without them the node would be a slower leader for the rest of its life. A node with no log keeps its twelve compilers, as the launcher does not tell a wiped one from a founder.
 
-**A stricter trial of the source lost.** It lasted 2 s, and asked for 1.5 times the stream's rate, not 4 s and 1.14 times. In the simulator a copy then left a slow follower in time, where it had not.
-With three compilers too, it took turns with the build before, in three runs of two restarts each. The host withheld up to 120 core-seconds from the first two runs before, and 54 from the first after.
+**A stricter trial of the source showed no gain.** It lasted 2 s, and asked for 1.5 times the stream's rate, not 4 s and 1.14 times. In the simulator a copy then left a slow follower in time, where it had not.
+Two more comparisons took turns on the full load, each with three runs of two restarts. Pairs of figures are one run's.
 
-| | began to copy after, s | its later seconds, MB/s | level after, s |
-|---|--:|--:|--:|
-| before | 4.9 to 7.4 | 500 to 650 in the quiet run | over 25 four times; 20 and 17 in the quiet run |
-| three compilers, and the stricter trial | 3.5 to 4.3 | 300 to 570, with no step | over 25, 19; 21, 15; 20, 17 |
+| | began to copy after, s | level after, s |
+|---|--:|--:|
+| the build before | 4.9 to 7.4 | over 25 twice; over 25 twice; 20, 17 |
+| three compilers, and the stricter trial | 3.5 to 4.3 | 25, 19; 21, 15; 20, 17 |
+| | | |
+| **three compilers, as built** | 3.3 to 5.4 | over 25 twice; over 25, 20; 13, 17 |
+| those, and turns of 248 KB for a peer | 2.8 to 4.0 | 20, over 25; 19, 14; 17, 13 |
 
-The earlier start was lost again. Probably the trial now judged the leader while the copier was still cold, and the copy went back and forth. It was not taken.
+Each row's slow runs are those from which the host withheld the most, up to 120 core-seconds. That outweighs every design, so only the earlier start is shown, and neither of the other two was taken.
+In the first run on each new machine the cluster itself took only about 200 MB/s for a while, with a core or two more in the kernel. [Fresh pages](slow-new-files.md) are the likely cause.
 
-These gained too little to show in one to five runs each, and were dropped:
+**So the aim is missed.** On this host a copy gets 1.1 to 2.3 times the stream's rate, not several times. By the roofline it lacks cores, and no priority made them.
+
+These too gained too little to show, in one or two runs each:
 
 | design | why it should have helped | once past the trial, MB/s |
 |---|---|--:|
@@ -89,3 +95,11 @@ The first form went by the peers' roles, and its test failed on a crowded host: 
 
 `peak-defaults` ran once on the build before, with some other work on the host. It took 21 to 160 MB/s in its first 16 s, and had waits of over 5 s **from second 4, six seconds before its first fault.** No catch-up is involved in that.
 Its killed node then began to copy 10 s after its start, on a fifth of a core, and the next kill left 2.1 s without a commit. A kill gives no chance to wait.
+
+## The aims
+
+| aim | figure | where it waits |
+|---|---|---|
+| A node that was down for 2 s is ready in 2 s. | Missed. After 3 s down it took about 6 s from its start on 14 quiet cores, before these changes. Under the audit's load it takes 13 s to over 25. | See the trace. The JVM's start alone takes about 2 s. |
+| A returning node makes publishers wait 25 ms, and 50 at worst. | 52 ms at worst, with a gap of 16 ms, in that one run on 14 cores and tmpfs. Not timed on disk. | Not traced. |
+| A follower catches up at the ceiling (slow-891); a frozen or cut-off leader costs 25 ms. | Not worked on. | |
