@@ -78,6 +78,8 @@ These too gained too little to show, in one or two runs each:
 | Nice -10 for the consensus thread, as root | An upper bound for any priority. It then waited for 15% of the time, not 45%. | 380 to 710 |
 | Nice 10, the compilers at nice 5, and the disk's window always open | | Worse: one copy stayed under 70 MB/s for 9 s. |
 
+That upper bound deserves another try. With the same clients at 600,000 a second on 14 cores, a node was level after 8 s with it and 24 s without, in one run each. But a node may not raise its own priority, and lowering only the hashing's did not do the same.
+
 **Not built.** A copy from both peers at once, or through the [second receiver](a-second-receiver.md), would lift the two single threads, but needs cores that this host lacks. It is the likely cure for slow-891.
 A class archive would shorten the first two stages, and [gained 0.25 s](warm-followers.md#the-ahead-of-time-cache) on an idle host.
 
@@ -87,7 +89,8 @@ No copy makes up 2 GB at once, and whoever restarts nodes in turn may not wait f
 A process may now take 29 s to end, not 20.
 
 Two nodes were restarted in turn under that load, the second as soon as the first had what was committed at its start. Without the wait nothing was committed for 5 s, in one run. With it, no second of five runs had under 120 MB.
-The stops took 10 to 17 s, so two of them ran out of patience. That was before the changes above.
+The stops took 10 to 17 s, so two of them ran out of patience. That was with twelve compilers.
+Those runs judged nothing, and changed no key. The wait makes `peak-changing-keys` longer, and so its record larger.
 
 The first form went by the peers' roles, and its test failed on a crowded host: a node stopped at once. An election hides who is catching up, and a starved peer answers late. It now compares positions, and gives a peer 1 s to answer. So a stop takes that second longer while a voter is down.
 
