@@ -70,3 +70,5 @@ Each row is one run of the traced build on 14 cores with ten endless loops, whil
 **The rate still fails under that load,** where 29,400 is the limit. And the last run's leader came sooner, which is luck and not this change.
 In the second run, Hellos had all but ended 3 s after the leader came, and probes were a third of what they had been. What remains is a want of cores. Linux gave all four nodes together about two, and their compilers took half.
 So the nodes took 8 to 11 s to start and elect, against 5.5 s on a quiet host, and the sequencer worked off the backlog in cold code on a tenth of a core, for 7 to 8 s.
+
+On the same 14 cores with no loops, the landed build kept all 31 rules, in one run. Its leader came 3.9 s after the start, and every gateway was level 2.5 s later.
