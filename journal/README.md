@@ -171,6 +171,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [A copy on a full host](a-copy-on-a-full-host.md)
 - [The backlog of an outage](the-backlog-of-an-outage.md)
 - [Asking a slow node](asking-a-slow-node.md)
+- [The busiest gateway: an unfinished trace](the-busiest-gateway.md)
 - [A runaway that pulses](pulsing-runaways.md)
 - [Queues bounded in time](queues-bounded-in-time.md)
 - [A full connection: who waits, and where](a-full-connection.md)
