@@ -1,7 +1,7 @@
 # An independent check of the release, as a new user
 
 The check used the manual and the tarball of ed221fde2, and read none of the product's source beyond the examples and `kestrel.h`.
-Nothing was lost, doubled or wrong. **One case failed: a stock MoldUDP64 receiver whose repairs are lossy never catches up.** It is not fixed.
+Nothing was lost, doubled or wrong. **One case failed: a stock MoldUDP64 receiver whose repairs are lossy never catches up.** It has [since been fixed](moldudp64.md#when-repairs-are-lost-too).
 
 ## What was done
 
@@ -40,7 +40,7 @@ The capture shows why. Nassau's client waits a second after a lost repair. At ab
 From there it gets six or seven messages for each request, and one answer in fifty costs another second: about 330 messages a second by arithmetic, and 160 to 370 as measured.
 It had not caught up two minutes after the load ended. The other three were up to 4,681 messages behind after a relay's restart, and were level again within seconds.
 
-[The reference](../docs/internals/feeds.md#repair) now states the limit. It has no test. A rewind that reaches back by time, or sending each repair twice, might lift it; neither was tried.
+The check left no test. A rewind that reaches back by time, or sending each repair twice, might lift the limit; it tried neither.
 
 ## What misled
 

@@ -26,6 +26,51 @@ A table of each receiver's last request could tell one that lost part of a rewin
 
 One thread sends and answers, so the ring needs no lock. A second reads what the ring lacks from the stream, since a relay that restarts has an empty ring, and a stock receiver starts by asking for message 1.
 
+## When repairs are lost too
+
+[An independent check](check-of-the-release-as-a-stranger.md#the-receiver-that-never-caught-up) found that Nassau's client never caught up with 1,000 messages a second once 2% of the unicast replies were lost as well as 2% of the line.
+Every test had lost only the line's packets. One reply in fifty cost a second, so repair by unicast ran at about 330 messages a second.
+
+`LossyReceivers` models that client under a simulated clock, with a round trip of 0.2 ms, and reproduced it. Each cell is the worst lag in messages, over three seeds of 30 s at 1,000 packets a second, for one receiver and a loss of 2%.
+
+| option, each alone | line | and replies | and requests | verdict |
+|---|--:|--:|--:|---|
+| as it was | 1,004 | 16,777 | 21,959 | The lag grows for as long as the feed runs. |
+| rewind 4,000 packets, as a window of 4 s would | 1,004 | 11,920 | 21,892 | A rewind is as lossy as the line, and rewinds more than doubled the line's traffic. |
+| send each reply twice | 1,004 | 1,004 | 19,264 | Each copy draws a request, so the requests double in every round trip. One seed sent 439,894 replies, against 925. |
+| two packets for a request | 1,004 | 1,004 | 18,905 | The same storm: 434,734 replies. |
+| send the reply again on a timer | | | | Not built. Silence also means that the receiver is level, so a crowd's packet would go out a fourth time. |
+| **a heartbeat on a timer (chosen)** | 5 | 5 | 604 | At most 1,832 replies. |
+
+The client's habit that ruins the third and fourth options makes the last one work. In a gap, it answers **any** packet that is not ahead of it with a request for what follows that packet, even a heartbeat. Out of a gap it does nothing.
+So a heartbeat with the number last asked for means "ask again if you still need to". It covers a lost reply, a lost next request and a rewind's lost first packet, and resends no message on a guess.
+It often covers a lost first request as well, as a reminder of the last gap arrives during the next.
+
+A reminder that crosses the next request draws a stale one. Answering that starts a second chain of requests, which only a loss ends, so a receiver more than 2 ms away would gain a chain with every packet.
+The server drops that echo, as TFTP does. It cannot drop every request for an earlier number, since a handler that buffers may have several gaps open.
+
+### Many receivers
+
+Requests that were suppressed get no reminder, so a crowd of 2,000 costs 15 heartbeats. The price is that receivers with independent losses use up each other's three resends, and wait out their second. With all three kinds of loss:
+
+| option | 10 receivers: worst, mean | 50 receivers: worst, mean | the 50 are level after the end |
+|---|--:|--:|---|
+| as it was | 24,665, 12,713 | not run | |
+| reminders (chosen) | 2,936, 1,012 | 4,110, 2,476 | not in 20 s |
+| also remind the suppressed, after 500 ms | 2,972, 672 | 2,993, 2,055 | in 13 s |
+| remind them after 128 ms, and serve one that still asks by unicast until it is level | 764, 125 | 1,128, 269 | in 1 s |
+
+The last is clearly better here, and was left out because it gives up the aim: a crowd that is 128 ms slow, or that loses the rewind too, could be sent 2,000 copies. It is the next step if many lossy receivers matter more than that aim.
+One receiver's worst lag was 0.7 s at 10,000 and at 30,000 packets a second, and 3.8 s at 1,000 with 10% of everything lost.
+
+A wrong turn: the first table showed no recovery at 10,000 a second. The model had never completed a read from the stream, so a receiver that fell off the test's small ring got nothing.
+
+### With Nassau's own client
+
+Three nodes and two relays ran in an unlinked namespace, where the firewall dropped 2% of both lines and of all unicast from the relays. One relay had reminders and the other did not. A leader was killed, and then the relay that had them.
+Of 48,450 messages at 1,000 a second, the old line's receiver had 20,316 six seconds after the last. The new line's four had all, in order, within 5 s of the last; three of them also lost 2% of their requests, and one of those started 36,000 behind.
+Sampled every 2 s, their lag was mostly under 100 messages, and at most 2,306 apart from the relay's restart (3,283).
+
 ## Figures
 
 [The reference](../docs/internals/feeds.md#speed) has those of a quiet machine. The following are single runs on 16 cores of a busy one.

@@ -10,7 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Answers re-requests, on the line's thread. The first request for a recent packet rewinds the line, as in Go-Back-N, since a stock receiver
  * drops what follows a gap and could not fetch that as fast as it comes. The next two get one packet by unicast, and the rest are suppressed.
- * What is too old to rewind, or over that budget, goes by unicast. See journal/moldudp64.md.
+ * What is too old to rewind, or over that budget, goes by unicast. {@link Reminders} cover the loss of an answer. See journal/moldudp64.md.
  */
 final class RequestServer implements Socket.Listener {
     /** New packets wait during a rewind, and a receiver's socket must hold it. */
@@ -31,6 +31,8 @@ final class RequestServer implements Socket.Listener {
     private final Subnet[] allowed;
     private final Backfill backfill;
     private final Backfill.Replier replier = this::reply;
+    private final Reminders reminders;
+    private final Reminders.Sender reminder = this::remind;
     private final Counts counts;
     private final TokenBucket rewinds;
     private final TokenBucket replies;
@@ -51,6 +53,7 @@ final class RequestServer implements Socket.Listener {
         this.socket = socket;
         this.allowed = allowed.toArray(Subnet[]::new);
         this.backfill = backfill;
+        this.reminders = new Reminders(nowNs);
         this.counts = counts;
         this.rewinds = new TokenBucket(2 * MAX_REWIND_PACKETS, REWOUND_PER_SECOND, nowNs);
         this.replies = new TokenBucket(REPLY_BURST, REPLIES_PER_SECOND, nowNs);
@@ -73,6 +76,10 @@ final class RequestServer implements Socket.Listener {
         }
         backfill.poll(replier);
         int requests = socket.receive(this);
+        if (requests == 0) {
+            // Only now is it known who has fallen silent.
+            reminders.poll(nowNs, reminder);
+        }
         socket.flush();
         return requests;
     }
@@ -92,6 +99,8 @@ final class RequestServer implements Socket.Listener {
         int wanted = Packet.count(buffer, offset);
         if (first < 1 || first >= ring.endNumber() || wanted == 0) {
             counts.add(MoldCounter.REQUESTS_REFUSED, 1);
+        } else if (!reminders.admit(from, first, wanted, nowNs)) {
+            counts.add(MoldCounter.REQUESTS_SUPPRESSED, 1);
         } else if (ring.holds(first)) {
             resend(from, first, wanted);
         } else {
@@ -112,6 +121,7 @@ final class RequestServer implements Socket.Listener {
             }
         } else if (behind <= MAX_REWIND_PACKETS && rewinds.has(behind)) {
             rewind(packet);
+            reminders.onAnswer(from, first, nowNs);
         } else {
             reply(from, ring, first, wanted);
         }
@@ -138,6 +148,18 @@ final class RequestServer implements Socket.Listener {
         socket.send(to, reply, 0, source.copy(first, wanted, reply));
         replies.take(1);
         counts.add(MoldCounter.REPLIES, 1);
+        reminders.onAnswer(to, first, nowNs);
+    }
+
+    private boolean remind(long to, long number) {
+        if (isOverBudget()) {
+            return false;
+        }
+        Packet.putHeader(reply, 0, ring.session, number, Packet.HEARTBEAT);
+        socket.send(to, reply, 0, Packet.HEADER_BYTES);
+        replies.take(1);
+        counts.add(MoldCounter.REMINDERS, 1);
+        return true;
     }
 
     /** A reply is some 70 times as long as its request, whose source address anyone can forge. */
