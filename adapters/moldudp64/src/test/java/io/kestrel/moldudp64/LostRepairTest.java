@@ -35,6 +35,22 @@ class LostRepairTest {
         }
     }
 
+    /** Known issue slow-894. The second assertion states the shortfall, since {@code @KnownIssue} is out of this module's reach. */
+    @Test
+    void fiftyLossyReceiversStayWithinSecondsButAreSlowToBecomeLevel() {
+        LossyReceivers receivers = new LossyReceivers(50, new Loss(0.02, 0.02, 0.02), 1);
+
+        receivers.run(30, 1000);
+        assertThat(receivers.worstLag).isLessThan(5000);
+
+        receivers.run(10, 0);
+        assertThat(receivers.lag())
+                .as("slow-894 is mended if this is 0; then require that, and remove its row")
+                .isPositive();
+        receivers.run(60, 0);
+        assertThat(receivers.lag()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 10, 30})
     void distantReceiverThatLosesNothingIsSentNoReplyTwice(int delayMs) {
