@@ -51,7 +51,7 @@ The server drops that echo, as TFTP does. It cannot drop every request for an ea
 
 ### Many receivers
 
-Requests that were suppressed get no reminder, so a crowd of 2,000 costs 15 heartbeats. The price is that receivers with independent losses use up each other's three resends, and wait out their second. With all three kinds of loss:
+Requests that were suppressed get no reminder, so a crowd of 2,000 costs about 15 heartbeats. The price, which is the known issue slow-894, is that receivers with independent losses use up each other's three resends, and wait out their second. With all three kinds of loss:
 
 | option | 10 receivers: worst, mean | 50 receivers: worst, mean | the 50 are level after the end |
 |---|--:|--:|---|
@@ -70,6 +70,10 @@ A wrong turn: the first table showed no recovery at 10,000 a second. The model h
 Three nodes and two relays ran in an unlinked namespace, where the firewall dropped 2% of both lines and of all unicast from the relays. One relay had reminders and the other did not. A leader was killed, and then the relay that had them.
 Of 48,450 messages at 1,000 a second, the old line's receiver had 20,316 six seconds after the last. The new line's four had all, in order, within 5 s of the last; three of them also lost 2% of their requests, and one of those started 36,000 behind.
 Sampled every 2 s, their lag was mostly under 100 messages, and at most 2,306 apart from the relay's restart (3,283).
+
+The crowd was timed again, with `rate=100 receivers=2000 lose=1`, on a busy host. In three runs each on 14 cores, taken alternately, every lost packet was resent three times. The slowest receiver had it after 65 to 72 ms with reminders, and 58 to 193 without.
+Three earlier runs had everything on four shared cores. **One with reminders collapsed:** a packet was resent 12 times, and receivers ended seconds behind. The other resent three times, and the one without reminders six times.
+That was not traced. The likely cause is older than reminders: a crowd that is slower than the hold-off starts new rewinds, and on loopback each rewound packet costs the line's thread 4 ms.
 
 ## Figures
 
