@@ -249,10 +249,10 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <properties>
-            <!-- About one test at a time for every three cores. A cluster of real processes takes two on average. -->
+            <!-- Seven tests at a time on 32 cores. A cluster takes nearly three cores, and with eleven, tests ran out of time. -->
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.35
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.22
               junit.jupiter.execution.parallel.mode.default = concurrent
               junit.jupiter.extensions.autodetection.enabled = true
               junit.jupiter.testclass.order.default = io.kestrel.cli.CoreSharing

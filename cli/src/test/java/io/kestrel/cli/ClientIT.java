@@ -39,6 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The Java client against real processes. The tests share a cluster, and each has client IDs of its own. */
+@OneAtATime
 class ClientIT {
     @AutoClose
     private static final ProcessCluster cluster = ProcessCluster.started(3);

@@ -107,6 +107,10 @@ class FixGatewayIT extends FixVenue {
     @Test
     void restartAfterAResetOfSequenceNumbersRepeatsNoReport() throws ConfigError {
         alice.send(limit("a1", SELL, "0", "10")).expect("11=a1 150=8");
+        // A report is confirmed by the answer to the TestRequest that follows it. Until then a reset must repeat it.
+        int report = Integer.parseInt(
+                alice.answers.getLast().getHeader().getOptionalString(34).orElseThrow());
+        Run.until("she has answered", () -> alice.trader.session().getExpectedTargetNum() > report + 1);
         alice.trader.close();
         Broker again = new Broker("ALICE", "alice-example").awaitLogon();
 

@@ -66,6 +66,7 @@ class ListOfStoresIT {
 
     /** Random bytes are stored as they are, so adding CRC32C's polynomial to them keeps the checksums of both the piece and the batch. */
     @Test
+    @AsInProduction
     void messageThatIsChangedInOneStoreUnderEveryChecksumIsServedFromTheOtherAndMended() throws IOException {
         try (S3Proxy s3 = new S3Proxy(s3Folder);
                 ProcessCluster cluster = ProcessCluster.started(

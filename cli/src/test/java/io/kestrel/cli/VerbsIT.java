@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What scripts rely on. The tests share a cluster, and each has client IDs of its own. */
+@OneAtATime
 class VerbsIT {
     @AutoClose
     private static final ProcessCluster cluster = ProcessCluster.started(3);
