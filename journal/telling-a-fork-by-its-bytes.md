@@ -59,8 +59,8 @@ We made the list again about 400 commits later, from every call in `core` that d
 | A segment is recycled (`RecyclingCheck`) | the store's | The index must bear the node's own seal, or match its bytes. This was only as sound as the seals. |
 | The log grows backwards (`Backfill`) | one peer's | It only adds, and only what the chain joins to the log. |
 | An object is replaced (`SegmentCopier`) | a node's | Only a damaged one. One with another seal stays if any node has signed it. |
-| The store's pieces of a tail are deleted (`StoredTail`) | a node's | **Changed:** only after their bytes have been compared, or they have expired and the segments before them have gone. We had relied on `ColdTierCheck`, which a longer fork passes ([loss-990](bugs/loss-990-a-fork-expired-the-true-streams-objects.md)). |
-| Objects expire from the store (`ColdExpiry`) | the log's order, or a majority's retention | **Changed:** the voters must not have sealed them otherwise (`DeletionCheck`). This row was missing ([loss-990](bugs/loss-990-a-fork-expired-the-true-streams-objects.md)). |
+| The store's pieces of a tail are deleted (`StoredTail`) | a node's | **Changed:** only after their bytes have been compared. We had relied on `ColdTierCheck`, which a longer fork passes ([loss-990](bugs/loss-990-a-fork-expired-the-true-streams-objects.md)). |
+| Objects expire from the store (`ColdExpiry`) | the log's order, or a majority's retention | **Changed:** the chain of seals must lead to them from this log (`DeletionCheck`). This row was missing ([loss-990](bugs/loss-990-a-fork-expired-the-true-streams-objects.md)). |
 | A segment expires from the disk by age (`Retention`, `MajorityRetention`) | a majority's | A `retention` that is shorter than the node's own needs the prefix. |
 | A full node takes an order (`ExpiryExchange`) | the leader's | Only as far as the leader's seal is the node's own. See the third limit below. |
 | A damaged first segment expires unsealed (`Retention`) | the peers' starts | Their word only lifts the wait for a seal. The reason to delete is still the node's own. |

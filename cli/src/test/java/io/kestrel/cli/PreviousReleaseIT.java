@@ -1,13 +1,17 @@
 package io.kestrel.cli;
 
+import static io.kestrel.cli.Archives.SMALL_DISK;
+import static io.kestrel.cli.Archives.publish;
 import static io.kestrel.cli.OtherRelease.PREVIOUS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.archive.cold.Index;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Via;
 import io.kestrel.log.ClusterVersion;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -206,6 +210,42 @@ class PreviousReleaseIT {
 
             PREVIOUS.in(cluster, olderGateway).succeeds();
         }
+    }
+
+    /** This release puts a tag into each object's name. */
+    @Test
+    void eitherReleaseReadsAndExpiresTheOthersColdObjects(@TempDir Path cold) {
+        ProcessCluster planned = ProcessCluster.planned(3, "cold_store=" + cold, SMALL_DISK);
+        try (ProcessCluster cluster = PREVIOUS.in(planned, planned::foundOrClose)) {
+            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
+            publish(cluster, 1, 6);
+            KeyChangesIT.restart(cluster, 0, 1, 2);
+            publish(cluster, 2, 20);
+            List<Entry> stream = cluster.replay();
+
+            for (int id : cluster.ids()) {
+                cluster.node(id).terminate().succeeds();
+                Run _ = PREVIOUS.in(cluster, () -> cluster.start(id));
+                cluster.awaitReady(id);
+            }
+
+            assertThat(cluster.replay()).isEqualTo(stream);
+            PREVIOUS.in(cluster, () -> cluster.run("verify")).succeeds();
+            Path _ = PREVIOUS.in(cluster, () -> expireFromStore(cluster, cold, 9));
+
+            publish(cluster, 3, 14);
+            KeyChangesIT.restart(cluster, 0, 1, 2);
+            cluster.run("raise-version", "--yes", "--shut-out").succeeds();
+            expireFromStore(cluster, cold, 30);
+        }
+    }
+
+    private static Path expireFromStore(ProcessCluster cluster, Path cold, long segments) {
+        Path last = cold.resolve("%016x".formatted(cluster.cluster.id())).resolve(Index.name((segments - 1) << 20));
+        assertThat(last).exists();
+        cluster.run("expire", "--before", segments << 20, "--yes").succeeds();
+        Run.until("the store has expired that", () -> !Files.exists(last));
+        return last;
     }
 
     private static Run read(ProcessCluster cluster, String choice) {

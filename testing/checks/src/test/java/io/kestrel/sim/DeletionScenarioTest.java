@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.cold.Index;
 import io.kestrel.log.Counter;
+import io.kestrel.sim.world.ObjectDamage;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
@@ -187,7 +188,7 @@ class DeletionScenarioTest {
         stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD, 30 * DAY_NS, 48));
         stage.awaitSegments(10);
         long lost = 2L * SEGMENT;
-        stage.venue.members.forEach(member -> stage.venue.bucket.objects().remove(Index.objectName(lost, member.id)));
+        ObjectDamage.OBJECT_IS_LOST.apply(stage.venue.bucket.objects(), lost, SEGMENT);
         stage.awaitSegments(18);
         stage.faults.troubleStore(stage.venue.fabric.machines(), 0, 0, LONG);
         stage.venue.bucket.damageUploads(1);

@@ -347,9 +347,11 @@ class ExpiryScenarioTest {
         stage.jumpAllClocks(-31 * DAY_NS);
         stage.world.runFor(3 * SECOND);
         long damaged = 10L * stage.venue.plan.settings().segmentBytes();
-        for (Member member : stage.venue.members) {
-            stage.venue.bucket.objects().replace(Index.objectName(damaged, member.id), new byte[1]);
-        }
+        stage.venue
+                .bucket
+                .objects()
+                .subMap(Index.stem(damaged), Index.name(damaged))
+                .replaceAll((_, _) -> new byte[1]);
 
         Reader reader = stage.read(stage.leader(), From.position(damaged));
         stage.world.runFor(3 * SECOND);

@@ -1,10 +1,12 @@
 package io.kestrel.archive.cold;
 
 import io.kestrel.archive.Checksum;
+import io.kestrel.archive.Hash;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.log.Geometry;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -13,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Says that a segment is in the store, and where each of its strides is.
  *
  * @param uploader the node whose object this describes. Each has a name of its own for it, so that one that is late
- *     cannot replace a verified object with one that is not.
+ *     cannot replace a verified object with one that is not. The thousands are the {@linkplain #tagOf tag}, or 0.
  * @param endTimeNs the time of the segment's last batch
  * @param ends where each stride's piece ends in the object
  * @param checksums the CRC32C of each piece, as a zstd frame has bits that do not change what it decodes to
@@ -28,6 +30,9 @@ public record Index(
     /** A store's folder holds this many leading digits' worth of the stream: 64 GiB. */
     private static final int FOLDER_DIGITS = 7;
 
+    private static final int TAG_UNIT = 1000;
+    private static final Pattern TAGGED = Pattern.compile("[^.]+\\.(\\d{1,7})\\d{3}\\.zst");
+
     private static final int UPLOADER = SegmentDigest.BYTES;
     private static final int COUNT = UPLOADER + 4;
     private static final int END_TIME = COUNT + 4;
@@ -41,6 +46,21 @@ public record Index(
     /** Sorts before the index, so that deleting in order never leaves an object without its date. */
     public static String objectName(long segment, int uploader) {
         return stem(segment) + "." + uploader + OBJECT_SUFFIX;
+    }
+
+    /** Stands for that head in an object's name, so that a listing tells a fork's objects apart. Earlier releases read such a name too. */
+    public static int tagOf(Hash head) {
+        return 1 + Math.floorMod(head.first(), Integer.MAX_VALUE / TAG_UNIT - 1);
+    }
+
+    /** 0 if the name has none. */
+    public static int tagIn(String objectName) {
+        Matcher name = TAGGED.matcher(objectName);
+        return name.matches() ? Integer.parseInt(name.group(1)) : 0;
+    }
+
+    static int uploaderOf(SegmentDigest seal, int node) {
+        return tagOf(seal.head()) * TAG_UNIT + node;
     }
 
     /** The segment that anything of that name belongs to, or -1 if it is none of ours. */

@@ -90,7 +90,8 @@ public final class Packer {
      * @throws UncheckedIOException if any of that failed; it is safe to take the segment again and retry
      */
     public int store(Store store, Index existing, Runnable onWritten) {
-        int uploader = existing != null && existing.uploader() == node ? node + SECOND_NAME : node;
+        int first = Index.uploaderOf(held.imprint(), node);
+        int uploader = existing != null && existing.uploader() == first ? first + SECOND_NAME : first;
         Index sent = new Index(held.imprint(), uploader, 0, held.ends(), held.checksums(), null);
         store.put(sent.objectName(), object.bytes(), sent.objectBytes());
         onWritten.run();

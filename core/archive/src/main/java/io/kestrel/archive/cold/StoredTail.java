@@ -3,6 +3,7 @@ package io.kestrel.archive.cold;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
 import io.kestrel.archive.SegmentDigest;
+import io.kestrel.archive.Strides;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -62,6 +64,9 @@ public final class StoredTail {
     private final Memory memory;
     private final IndexSigner signer;
     private final Codec codec = new Codec();
+
+    /** What the log had in the place of each listed piece, as far as that has been seen. The log may have expired it since. */
+    private final Map<String, Hash> digests = new HashMap<>();
 
     private UnsafeBuffer object;
     private UnsafeBuffer readBack;
@@ -113,6 +118,7 @@ public final class StoredTail {
                 .filter(this::isOfHistory)
                 .sorted(Comparator.comparingLong(Piece::end).reversed())
                 .toList();
+        digests.keySet().retainAll(pieces.stream().map(Piece::name).toList());
         return this;
     }
 
@@ -165,7 +171,8 @@ public final class StoredTail {
         return read(piece, into, false);
     }
 
-    private boolean read(Piece piece, UnsafeBuffer into, boolean takesOtherKey) {
+    /** @param takesOtherKey whether to read a piece that another key has signed by its checksums */
+    public boolean read(Piece piece, UnsafeBuffer into, boolean takesOtherKey) {
         return new Failover<>(store.copies()).first(copy -> read(copy, piece, into, takesOtherKey) ? copy : null)
                 != null;
     }
@@ -183,9 +190,8 @@ public final class StoredTail {
                 signer == null ? new Hasher().hash(object, 0, frameBytes) : signer.signObject(name, object, frameBytes);
         object.putBytes(frameBytes + MAC, proof.bytes());
         store.put(name, object, frameBytes + TRAILER_BYTES);
-        readBack = readBack == null ? memory.allocate(geometry.strideBytes()) : readBack;
         // While the nodes' key changes, a node with the other key may just have written the same piece.
-        if (!read(piece, readBack, true)) {
+        if (!read(piece, readBack(), true)) {
             // A restore would take a damaged piece for a sign that messages are missing.
             store.delete(name);
             throw Store.failure(name + " did not read back from " + store.location() + " as it was written");
@@ -234,8 +240,10 @@ public final class StoredTail {
      *
      * @param ownsStore whether the pieces of earlier histories may go too
      * @param needsNoPieces whether this very store has an earlier segment whole, or that segment has expired
+     * @param mayGo has the last word on each finished piece
      */
-    public void deleteReplaced(long segment, long end, boolean ownsStore, LongPredicate needsNoPieces) {
+    public void deleteReplaced(
+            long segment, long end, boolean ownsStore, LongPredicate needsNoPieces, Predicate<Piece> mayGo) {
         Map<Long, Boolean> verdicts = new HashMap<>();
         for (Piece piece : pieces) {
             if (!ownsStore && piece.history != history.id()) {
@@ -244,10 +252,28 @@ public final class StoredTail {
             boolean isReplaced = piece.end <= segment
                     ? verdicts.computeIfAbsent(segmentOf(piece), needsNoPieces::test)
                     : piece.end < Math.min(end, geometry.strideEnd(strideOf(piece)));
-            if (isReplaced) {
+            if (isReplaced && (!piece.isFinished() || mayGo.test(piece))) {
                 store.delete(piece.name);
             }
         }
+    }
+
+    /** The log has those bytes in the piece's stride. */
+    public void remember(Piece piece, UnsafeBuffer stride) {
+        digests.put(piece.name, digestOf(piece, stride));
+    }
+
+    /** Whether the piece, as it is now, is shown to hold no bytes but that log's. A damaged one holds none. */
+    public boolean isOf(Piece piece, Strides log) {
+        if (!digests.containsKey(piece.name) && strideOf(piece) + log.read(strideOf(piece), readBack()) >= piece.end) {
+            remember(piece, readBack);
+        }
+        Hash ours = digests.get(piece.name);
+        return ours != null && (!read(piece, readBack(), true) || ours.equals(digestOf(piece, readBack)));
+    }
+
+    private Hash digestOf(Piece piece, UnsafeBuffer stride) {
+        return new Hasher().hash(stride, 0, (int) (piece.end - strideOf(piece)));
     }
 
     /** For each segment that has finished pieces, where the last of them ends. */
@@ -309,6 +335,11 @@ public final class StoredTail {
 
     private long strideOf(Piece piece) {
         return geometry.strideStart(piece.end - 1);
+    }
+
+    private UnsafeBuffer readBack() {
+        readBack = readBack == null ? memory.allocate(geometry.strideBytes()) : readBack;
+        return readBack;
     }
 
     private UnsafeBuffer object() {

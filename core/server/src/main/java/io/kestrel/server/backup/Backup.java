@@ -175,7 +175,8 @@ public final class Backup {
                 unfinished,
                 cut.end(),
                 true,
-                segment -> segment < start || written.segments().stored(segment) != null);
+                segment -> segment < start || written.segments().stored(segment) != null,
+                _ -> true);
         return new Result(manifest, cut.end() - earlierEnd + earlier.start() - start);
     }
 

@@ -199,7 +199,6 @@ public final class DigestWorker extends AbstractWorker {
             parts.storage.guard.onAccount(heard, match == Identity.Match.SAME);
         }
         parts.peers.onAccount(heard);
-        parts.cold.onVotersAccount(heard);
         parts.expiry.onAccount(heard, peer -> prefixes.isSharedThrough(1, peer.prefix()));
         try {
             parts.digestQuorum.onAccount(heard, prefixes::isSharedThrough);

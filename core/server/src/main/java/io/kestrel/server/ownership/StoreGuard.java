@@ -252,6 +252,16 @@ public final class StoreGuard {
         distinct.require(node.isVoter() && identity() != null && mayWrite());
     }
 
+    /** As {@link Store#runPinned}, for every store. So what is deleted is what was read, though a mount may change. */
+    public void runPinned(Runnable calls) {
+        Runnable pinned = calls;
+        for (GuardedStore guarded : stores) {
+            Runnable inner = pinned;
+            pinned = () -> guarded.store.runPinned(inner);
+        }
+        pinned.run();
+    }
+
     /** As {@link #confirm()}, for one store of the list. */
     public void confirm(int storeNumber) {
         stores.get(storeNumber).check();

@@ -17,7 +17,6 @@ final class ColdExpiry extends ColdJob {
     static final long MAX_REVIEW_GAP_NS = TimeUnit.SECONDS.toNanos(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(ColdExpiry.class);
-    private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
     private static final int NAMES_PER_SWEEP = 512;
     private static final int NAMES_PER_BATCH = 128;
 
@@ -25,15 +24,15 @@ final class ColdExpiry extends ColdJob {
     private final List<StoredExpiry> stored;
 
     private final ColdStart start;
-    private final DeletionCheck check = new DeletionCheck(this);
+    private DeletionCheck check = new DeletionCheck(this);
 
     private long reviewDueNs = Long.MIN_VALUE;
-    private long warningDueNs = Long.MIN_VALUE;
     private long reviewedExpiry;
     private long reviewedOrder;
     private long reviewedHistory;
     private int reviewedResets;
     private long reviewedOnPeers;
+    private boolean hasDeleted;
 
     ColdExpiry(ColdServices parts, Network network) {
         super(parts, network);
@@ -42,7 +41,7 @@ final class ColdExpiry extends ColdJob {
         this.stored = StoredExpiry.ofEachStore(this, ages);
     }
 
-    /** Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then. */
+    /** The disk's start is read first: all before it was in the store by then. */
     @Override
     boolean step() {
         long expired = segments.expiry().recordedEnd();
@@ -50,7 +49,7 @@ final class ColdExpiry extends ColdJob {
         long history = parts.expiryRule.history();
         int resets = segments.resets();
         long onPeers = peers.keptFrom(tier.start());
-        if (!Boolean.logicalOr(tier.takeDoubt(), check.advance())
+        if (!tier.takeDoubt()
                 && Math.min(onPeers, tier.start()) == Math.min(reviewedOnPeers, tier.start())
                 && expired == reviewedExpiry
                 && ordered == reviewedOrder
@@ -63,6 +62,9 @@ final class ColdExpiry extends ColdJob {
         reviewedOrder = ordered;
         if (history != reviewedHistory) {
             start.onNewHistory();
+        }
+        if (history != reviewedHistory || resets != reviewedResets) {
+            check = new DeletionCheck(this);
         }
         reviewedHistory = history;
         reviewedResets = resets;
@@ -79,12 +81,12 @@ final class ColdExpiry extends ColdJob {
         parts.start.onStoreListed(onPeers);
         tier.setStillOwedFrom(stillOwedFrom(names, first));
         long limit = Math.min(oldest, peers.oldest());
-        boolean deleted = first < limit && expire(names, limit, oldest);
+        guard.runPinned(() -> hasDeleted = first < limit && expire(names, limit, oldest));
         if (first != Long.MAX_VALUE && node.isVoter()) {
             // The store may have been full at the deletion, or been set up after something had expired.
             stored.forEach(copy -> copy.extendTo(Math.min(segments.expiry().end(), first)));
         }
-        if (!deleted) {
+        if (!hasDeleted) {
             long keptFrom = Math.min(first, oldest);
             long servedFrom = Math.max(keptFrom, tier.start());
             // Whoever deleted may have had a majority for the retention, which this node now lacks.
@@ -94,8 +96,9 @@ final class ColdExpiry extends ColdJob {
             tier.setSecondSegmentStart(ages.startOf(keptFrom + segmentBytes));
         }
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
-        reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
-        return deleted;
+        boolean goesOn = check.takeIsUnfinished() || hasDeleted;
+        reviewDueNs = goesOn ? Long.MIN_VALUE : node.nowNs() + gapNs;
+        return goesOn;
     }
 
     /** See {@link io.kestrel.archive.cold.ColdTier#stillOwedFrom}. */
@@ -128,20 +131,17 @@ final class ColdExpiry extends ColdJob {
         if (!old.isEmpty()) {
             segments.expiry().extendTo(old.getLast() + segmentBytes);
         }
-        List<Long> recorded = check.proven(
-                old.stream().filter(segment -> segment < reviewedExpiry).toList());
-        if (!old.isEmpty() && check.isOpposed()) {
-            warnOfHold(
-                    names.getFirst(),
-                    "the nodes have another hash for it or for a later segment, so the store may hold the true stream and"
-                            + " the nodes a fork; run `kestrel verify`");
-        }
+        List<Long> recorded =
+                old.stream().filter(segment -> segment < reviewedExpiry).toList();
         int count = recorded.isEmpty() ? 0 : names.indexOf(Index.name(recorded.getLast())) + 1;
         for (int from = 0, to; from < count; from = to) {
             to = Math.min(count, from + NAMES_PER_BATCH);
             // A batch ends with an index, so that the store sees all of a segment's objects together.
             while (!Index.isName(names.get(to - 1))) {
                 to++;
+            }
+            if (!check.passes(names.subList(from, to))) {
+                return false;
             }
             stored.forEach(copy -> copy.extendTo(reviewedExpiry));
             if (!parts.lease.mayUpload() || !delete(names.subList(from, to))) {
@@ -207,13 +207,6 @@ final class ColdExpiry extends ColdJob {
         } catch (UncheckedIOException e) {
             warnOfHold(names.getFirst(), e.getMessage());
             return false;
-        }
-    }
-
-    private void warnOfHold(String name, String why) {
-        if (node.nowNs() >= warningDueNs) {
-            warningDueNs = node.nowNs() + WARNING_GAP_NS;
-            LOG.warn("{} has expired, but stays in the cold tier with all that follows it: {}", name, why);
         }
     }
 

@@ -8,12 +8,16 @@ import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Packer;
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.server.ownership.StoreGuard;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One part of the cold tier's upkeep, with the readers and buffers that its thread has to itself. Every step may be
@@ -22,6 +26,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 abstract class ColdJob {
     private static final int TICKS_BEFORE_RETRY = 10;
+    private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
+    private static final Logger LOG = LoggerFactory.getLogger(ColdJob.class);
 
     final ColdServices parts;
     final NodeContext node;
@@ -37,6 +43,7 @@ abstract class ColdJob {
     final StreamReader disk;
 
     private long dueNs = Long.MIN_VALUE;
+    private long warningDueNs = Long.MIN_VALUE;
 
     ColdJob(ColdServices parts, Network network) {
         this.parts = parts;
@@ -73,6 +80,28 @@ abstract class ColdJob {
 
     final void backOff() {
         dueNs = node.nowNs() + retryNs(node);
+    }
+
+    /** Whether the piece is shown to be of this log. Any other may be all that is left of the true stream, so this warns. */
+    final boolean mayGo(StoredTail tail, StoredTail.Piece piece, ColdReader stored) {
+        boolean isOurs = tail.isOf(piece, (at, into) -> {
+            if (at >= segments.oldest()) {
+                return disk.read(at, into);
+            }
+            boolean isRead = stored.stored(node.geometry().segmentStart(at)) != null && stored.read(at, into);
+            return isRead ? into.capacity() : 0;
+        });
+        if (!isOurs) {
+            warnOfHold(piece.name(), "it cannot be shown to be of this log; delete it, unless the nodes are a fork");
+        }
+        return isOurs;
+    }
+
+    final void warnOfHold(String name, String why) {
+        if (node.nowNs() >= warningDueNs) {
+            warningDueNs = node.nowNs() + WARNING_GAP_NS;
+            LOG.warn("{} is due to go, but stays in the cold tier: {}", name, why);
+        }
     }
 
     final UnsafeBuffer newStride() {

@@ -52,8 +52,6 @@ public final class ColdServices implements Retention.Custody {
     final TailSchedule tail;
     final UploadWindow window;
     final UploadLease lease;
-    final SealPoll sealPoll;
-    volatile FoundRun found = FoundRun.NONE;
     /** True once this node is stopping and follows nobody. It then cannot wait for a holder of the lease that may have gone. */
     volatile boolean stopsAlone;
     /** As {@link #agreedEnd}, it is set before any thread starts. */
@@ -86,7 +84,6 @@ public final class ColdServices implements Retention.Custody {
         this.window = new UploadWindow(
                 node.settings().cold().streams(), node.settings().backgroundTickNs());
         this.lease = new UploadLease(node, peers, () -> retention.isShort(), window::isUploading);
-        this.sealPoll = new SealPoll(node.members());
         this.access = new ColdAccess(
                 node, storage.segments, storage.replicatedState::streamId, this::askPeersForSeal, schedule::want);
         this.tier = stores.isEmpty()
@@ -184,10 +181,6 @@ public final class ColdServices implements Retention.Custody {
             lease.review(leads, agreedEnd(), storage.guard.mayExpire() ? tier.storedEnd() : -1, scrub.objectReadNs());
             tail.review(storage.terms.commit(), tier.storedEnd());
         }
-    }
-
-    public void onVotersAccount(ArchiveStatus voter) {
-        sealPoll.onAccount(voter);
     }
 
     /** Somebody waits until the cold tier has all before that offset. */

@@ -87,7 +87,6 @@ final class RecyclingCheck extends ColdJob {
             // What was found in one store says nothing of the next.
             tier.onChecked(oldest, oldest, resets);
             parts.scrub.forget();
-            parts.found = FoundRun.NONE;
         }
         checkedIdentity = identity;
         long checked = Math.max(tier.checkedEnd(resets), oldest);
@@ -105,7 +104,6 @@ final class RecyclingCheck extends ColdJob {
         }
         boolean sound = isInEveryStore(segment);
         long end = sound ? segment + segmentBytes : segment;
-        parts.found = sound ? parts.found.with(segment, end, resets) : FoundRun.NONE;
         // First looks free nothing, so a run of them is confirmed at its end.
         if (sound && (segment < dueEnd || end >= tier.storedEnd())) {
             guard.confirm();

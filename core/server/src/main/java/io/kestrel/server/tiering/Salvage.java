@@ -70,7 +70,9 @@ final class Salvage {
         if (job.node.nowNs() >= sweepDueNs && identity != null && job.node.isVoter() && job.guard.mayWrite()) {
             sweepDueNs = job.node.nowNs() + SWEEP_GAP_NS;
             History history = job.guard.history();
-            pieces.list(history).deleteReplaced(Long.MAX_VALUE, 0, identity.owner() == history.id(), needsNoPieces);
+            boolean owns = identity.owner() == history.id();
+            job.guard.runPinned(() -> pieces.list(history)
+                    .deleteReplaced(Long.MAX_VALUE, 0, owns, needsNoPieces, one -> job.mayGo(pieces, one, job.cold)));
         }
     }
 

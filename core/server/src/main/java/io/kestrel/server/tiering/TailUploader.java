@@ -49,6 +49,7 @@ final class TailUploader extends ColdJob {
     private StoreIdentity identity;
     private long sweepDueNs;
     private long keyId;
+    private int resets;
     private long rereadDueNs = Long.MIN_VALUE;
 
     TailUploader(ColdServices parts, Network network, TailSchedule.OfStore schedule) {
@@ -139,32 +140,15 @@ final class TailUploader extends ColdJob {
     }
 
     private void deleteReplaced(History history, long segment, long end) {
-        changeIfAllowed(() -> {
-            tail.pieces().stream()
-                    .filter(piece -> piece.isFinished() && piece.history() == history.id() && piece.end() <= segment)
-                    .forEach(this::requireOfThisLog);
-            tail.deleteReplaced(segment, end, identity.owner() == history.id(), this::needsNoPieces);
-        });
+        boolean ownsStore = identity.owner() == history.id();
+        changeIfAllowed(() -> guard.runPinned(() ->
+                tail.deleteReplaced(segment, end, ownsStore, this::needsNoPieces, piece -> mayGo(tail, piece, own))));
     }
 
-    /** Throws if the disk or the store has this log's stride, and the piece holds other messages. */
-    private void requireOfThisLog(StoredTail.Piece piece) {
-        long stride = node.geometry().strideStart(piece.end() - 1);
-        boolean canCompare = !checked.contains(piece.name())
-                && (stride < segments.oldest()
-                        ? own.stored(node.geometry().segmentStart(stride)) != null && own.read(stride, ours)
-                        : disk.read(stride, ours) == ours.capacity());
-        if (canCompare && compare(piece, (int) (piece.end() - stride))) {
-            checked.add(piece.name());
-        }
-    }
-
-    /**
-     * How far this node takes the stores to reach is no proof, as a restore may have left a hole before that. Expired pieces can be
-     * compared with nothing, so they wait until the segments before them have passed the {@link DeletionCheck}.
-     */
+    /** How far this node takes the stores to reach is no proof, as a restore may have left a hole before that. */
     private boolean needsNoPieces(long segment) {
-        return own.stored(segment) != null || (ages.mayExpireBefore(segment + segmentBytes) && own.first() > segment);
+        return own.stored(segment) != null
+                || (ages.mayExpireBefore(segment + segmentBytes) && segments.resets() == resets);
     }
 
     /** A store that was claimed empty takes new uploads at once, and gets the older segments only through the {@link StoreSurvey}. */
@@ -211,10 +195,11 @@ final class TailUploader extends ColdJob {
         }
     }
 
-    /** Lists the pieces. It forgets which were found sound, if that is long ago, the key has changed, or an operator will rely on the result. */
+    /** Lists the pieces. It forgets which were found sound, if that is long ago, the key or the log has changed, or an operator will rely on the result. */
     private void list(History history, boolean isRequested) {
         long presentKey = parts.access.newSigner().keyId();
-        if (tail == null || presentKey != keyId) {
+        if (tail == null || presentKey != keyId || segments.resets() != resets) {
+            resets = segments.resets();
             keyId = presentKey;
             tail = parts.access.newTail(store, StoredTail.FOLDER);
             checked.clear();
@@ -267,19 +252,25 @@ final class TailUploader extends ColdJob {
             boolean isEqual =
                     checked.contains(piece.name()) || compare(piece, (int) (Math.min(end, piece.end()) - stride));
             if (isEqual && piece.end() <= end) {
-                checked.add(piece.name());
+                onChecked(piece);
             }
             if (isEqual && piece.end() >= end) {
                 return;
             }
         }
-        checked.add(tail.write(end, ours).name());
+        onChecked(tail.write(end, ours));
     }
 
-    /** Returns whether the piece is sound. One that is sound and has other bytes may be all that is left of the true stream, so this throws. */
+    private void onChecked(StoredTail.Piece piece) {
+        checked.add(piece.name());
+        tail.remember(piece, ours);
+    }
+
+    /** Returns whether the piece is sound. One that has other bytes, whichever key signed it, may be all that is left of the true stream, so this throws. */
     private boolean compare(StoredTail.Piece piece, int bytes) {
         boolean isSound = tail.read(piece, theirs);
-        if (isSound && !new UnsafeBuffer(ours, 0, bytes).equals(new UnsafeBuffer(theirs, 0, bytes))) {
+        if ((isSound || tail.read(piece, theirs, true))
+                && !new UnsafeBuffer(ours, 0, bytes).equals(new UnsafeBuffer(theirs, 0, bytes))) {
             throw Store.failure(piece.name()
                     + " holds other messages than this node's log, as when old copies of the disks have gone on;"
                     + " keep that folder of " + store.location() + " aside");

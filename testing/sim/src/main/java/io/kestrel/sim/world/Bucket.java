@@ -202,6 +202,11 @@ public final class Bucket {
         return objects;
     }
 
+    /** What that host sees while its mount has gone. */
+    public Map<String, byte[]> mountPoint(Machine host) {
+        return mountPoints.computeIfAbsent(host, _ -> new TreeMap<>());
+    }
+
     /** The names of what has been written to any host's bare mount point, and is still there. */
     public List<String> strays() {
         return mountPoints.values().stream()
@@ -347,9 +352,7 @@ public final class Bucket {
         }
 
         private Map<String, byte[]> inPlace() {
-            return isUnmounted.test(program.machine)
-                    ? mountPoints.computeIfAbsent(program.machine, _ -> new TreeMap<>())
-                    : objects;
+            return isUnmounted.test(program.machine) ? mountPoint(program.machine) : objects;
         }
 
         private void transfer(int bytes, boolean isUpload) {

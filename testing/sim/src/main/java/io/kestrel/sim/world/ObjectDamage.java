@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -53,6 +55,21 @@ public enum ObjectDamage {
     /** That index as the earlier releases wrote it. */
     public static byte[] unsigned(byte[] index) {
         return Arrays.copyOf(index, unsignedBytes(copyOf(index)));
+    }
+
+    /** Those objects as the earlier releases named them, with no tag. The indexes lose their signatures, which cover the name. */
+    public static NavigableMap<String, byte[]> untagged(Map<String, byte[]> objects) {
+        NavigableMap<String, byte[]> result = new TreeMap<>(objects);
+        objects.forEach((name, bytes) -> {
+            if (Index.isName(name)) {
+                ByteBuffer index = copyOf(unsigned(bytes));
+                int uploader = index.getInt(UPLOADER);
+                byte[] object = result.remove(Index.objectName(Index.segmentOf(name), uploader));
+                result.put(Index.objectName(Index.segmentOf(name), uploader % 1000), object);
+                result.put(name, withChecksums(index.putInt(UPLOADER, uploader % 1000)));
+            }
+        });
+        return result;
     }
 
     private void forge(Map<String, byte[]> objects, String objectName, long position, int segmentBytes) {
