@@ -22,6 +22,7 @@ import io.kestrel.transport.Network;
 
 // Times a group's deliveries from real shared memory, as Delivery.java does a lone subscriber's. Its arguments are the kind of member (each,
 // blocks or topics), how many there are, and the messages in a batch. Messages have 120 bytes and one of 5,000 topics, the busiest with 1.5%.
+// A fourth argument runs so many groups in this process, each with a thread and a stream of its own. All should cost the same.
 
 static final int MESSAGES_PER_ROUND = 2000;
 static final int PAYLOAD_BYTES = 120;
@@ -56,7 +57,21 @@ static final class Hasher extends Summer implements GroupMember.BlockHandler {
     }
 }
 
-void main(String[] args) throws IOException {
+void main(String[] args) throws Exception {
+    Phaser ready = new Phaser(args.length > 3 ? Integer.parseInt(args[3]) : 1);
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+        List<Future<String>> lines = new ArrayList<>();
+        for (int i = 0; i < ready.getRegisteredParties(); i++) {
+            var own = getClass().getDeclaredConstructor().newInstance();
+            lines.add(threads.submit(() -> own.measure(args, ready)));
+        }
+        for (Future<String> line : lines) {
+            IO.println(line.get());
+        }
+    }
+}
+
+String measure(String[] args, Phaser ready) throws IOException {
     Arrays.setAll(popularity, rank -> 1.0 / (rank + 11));
     Arrays.parallelPrefix(popularity, Double::sum);
     Settings settings = Settings.defaults(1);
@@ -88,6 +103,7 @@ void main(String[] args) throws IOException {
             publish(host, terms, 0);
             group.poll();
         }
+        ready.arriveAndAwaitAdvance();
         List<Double> roundsNs = new ArrayList<>();
         for (long endNs = System.nanoTime() + RUN_NS; System.nanoTime() < endNs; ) {
             append(appender, terms, Integer.parseInt(args[2]));
@@ -101,8 +117,8 @@ void main(String[] args) throws IOException {
         members.forEach(member -> check(member, members.getFirst(), (long) roundsNs.size() * MESSAGES_PER_ROUND));
         double fanOut = members.stream().mapToDouble(member -> member.count).sum() / roundsNs.size() / MESSAGES_PER_ROUND;
         double messageNs = roundsNs.stream().sorted().toList().get(roundsNs.size() / 2);
-        System.out.printf(
-                "%s, %s members, %s to a batch: %.1f ns a message, %.2f ns a delivery, %.5f cores a member at 2M a second%n",
+        return String.format(
+                "%s, %s members, %s to a batch: %.1f ns a message, %.2f ns a delivery, %.5f cores a member at 2M a second",
                 args[0], args[1], args[2], messageNs, messageNs / fanOut, messageNs * 2e-3 / members.size());
     } finally {
         Files.deleteIfExists(Hosts.sharedMemoryFolder(cluster));
