@@ -15,8 +15,6 @@ public final class FilterTable {
     /** Bounds the table's memory. Filters that come when it is full count as broad. */
     private static final int MAX_ENTRIES = 1 << 18;
 
-    private static final int[] NOBODY = {};
-
     private final Lists byTopic = new Lists();
     private final Lists byClient = new Lists();
     private final IntArrayList broad = new IntArrayList();
@@ -111,13 +109,16 @@ public final class FilterTable {
     private static final class Lists {
         private static final int MAX_SMALL = 1 << 16;
 
+        /** Not static: it would lie beside a process's first table, and other threads' reads would slow that one's writes (false sharing). */
+        private final int[] nobody = {};
+
         private final Long2ObjectHashMap<int[]> large = new Long2ObjectHashMap<>();
         private int[][] small = {};
         int entries;
 
         int[] get(long number) {
             int[] readers = number >= 0 && number < small.length ? small[(int) number] : large.get(number);
-            return readers == null ? NOBODY : readers;
+            return readers == null ? nobody : readers;
         }
 
         void add(long number, int reader) {
@@ -137,7 +138,7 @@ public final class FilterTable {
                 if (number >= small.length) {
                     int before = small.length;
                     small = Arrays.copyOf(small, (int) Math.min(MAX_SMALL, 2 * number + 1));
-                    Arrays.fill(small, before, small.length, NOBODY);
+                    Arrays.fill(small, before, small.length, nobody);
                 }
                 small[(int) number] = readers;
             } else if (readers.length > 0) {

@@ -73,6 +73,21 @@ class FilterTest {
         }
     }
 
+    /** Tables belong to different threads. A list that all of them read slows the one beside whose fields it happens to lie. */
+    @Test
+    void tablesShareNoListEvenForMessagesThatNobodyWants() {
+        List<FilterTable> tables = List.of(new FilterTable(), new FilterTable());
+        for (FilterTable table : tables) {
+            table.add(0, Filter.topic(7));
+            table.add(1, Filter.topic(8));
+            table.remove(1);
+        }
+        for (long unwanted : new long[] {Topic.NONE, 3, 8, 1000, Long.MAX_VALUE}) {
+            tables.forEach(table -> assertThat(table.match(1, unwanted)).isZero());
+            assertThat(tables.getFirst().matches()).isNotSameAs(tables.getLast().matches());
+        }
+    }
+
     private Filter anyFilter() {
         Filter some =
                 Filter.ofTopics(random.longs(random.nextInt(30), 0, NUMBERS).toArray());
