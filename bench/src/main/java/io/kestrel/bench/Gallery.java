@@ -81,7 +81,7 @@ public final class Gallery {
                 .filter(audit -> audit.lastPosition() == furthest.lastPosition())
                 .toList();
         int complete = subscribers.complete(List.of(), atEnd);
-        subscribers.writeTo(scorecard.json());
+        subscribers.writeTo(scorecard.json(), List.of());
         scorecard
                 .json()
                 .put("subscribers_complete", complete)

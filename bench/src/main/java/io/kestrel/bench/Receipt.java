@@ -1,6 +1,7 @@
 package io.kestrel.bench;
 
 import java.io.Serializable;
+import java.util.List;
 
 /**
  * What one subscriber was given, for the {@link Verdict}.
@@ -9,6 +10,7 @@ import java.io.Serializable;
  * @param position it was given all that it wanted before this
  * @param hash for a reader of topics, the sum of its messages' {@link Seat#term}s; for a reader of blocks, their CRC32C
  * @param audit null unless it read every message one by one
+ * @param fellBehindNs each time that it was told so, by the run's clock
  */
 record Receipt(
         Seating.Place place,
@@ -17,6 +19,6 @@ record Receipt(
         long count,
         long hash,
         Audit audit,
-        long fellBehind,
+        List<Long> fellBehindNs,
         long caughtUp)
         implements Serializable {}

@@ -49,7 +49,7 @@ public final class Result {
         }
         json.put("longest_gap_ms", rounded(tally.silences.longestNs() / 1e6, 2));
         putFaults(subscribers);
-        subscribers.writeTo(json);
+        subscribers.writeTo(json, strikes);
         json.put("subscribers_complete", complete);
         json.put("offered", acks.getTotalCount()).put("sequenced", tally.sequenced);
         putPercentiles(json.putObject("offer_us"), tally.offerDelays());

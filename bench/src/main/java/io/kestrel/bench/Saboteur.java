@@ -37,9 +37,16 @@ final class Saboteur implements AutoCloseable {
     /**
      * A fault as it happened.
      *
+     * @param overNs when it had been undone and its victims were level again, or the wait for that had ended
      * @param node the victim, or -1
      */
-    record Strike(Fault fault, long atNs, int node, Sequel sequel) {}
+    record Strike(Fault fault, long atNs, long overNs, int node, Sequel sequel) {
+        /** A relay that is not started again is missed for the rest of the run. */
+        boolean isFeltAt(long ns) {
+            boolean isForGood = fault.kind() == Fault.Kind.KILL_RELAY && fault.forNs() == Fault.UNSAID;
+            return ns >= atNs && (ns <= overNs || isForGood);
+        }
+    }
 
     /** Adds what came of a fault to its entry in the result. */
     interface Sequel {
@@ -96,7 +103,7 @@ final class Saboteur implements AutoCloseable {
             long atNs = rig.clock().nowNs();
             progress.accept("fault " + fault + (node < 0 ? "" : " on node " + node));
             Sequel sequel = node < 0 ? strikeFanOut(fault, atNs) : strikeNode(fault, node, atNs);
-            strikes.add(new Strike(fault, atNs, node, sequel));
+            strikes.add(new Strike(fault, atNs, rig.clock().nowNs(), node, sequel));
         } catch (InterruptedException _) {
             // The run is over.
         } catch (RuntimeException e) {
@@ -122,7 +129,7 @@ final class Saboteur implements AutoCloseable {
             if (!happened.test(Census.take(rig, VICTIM_TIMEOUT_NS, happened))) {
                 throw new KestrelException("node " + leader.node() + " did not hand over");
             }
-            strikes.add(new Strike(fault, atNs, leader.node(), Sequel.NONE));
+            strikes.add(new Strike(fault, atNs, rig.clock().nowNs(), leader.node(), Sequel.NONE));
         }
     }
 

@@ -4,6 +4,8 @@ import io.kestrel.client.Block;
 import io.kestrel.client.GroupMember;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32C;
@@ -28,9 +30,9 @@ abstract class Seat implements GroupMember.Handler {
     private final long firstPosition;
     private final int timingMask;
     private final boolean isLaggard;
+    private final List<Long> fellBehindNs = new ArrayList<>();
     private long startPosition = -1;
     private long reachedPosition = -1;
-    private long fellBehind;
     private long caughtUp;
 
     Seat(Seating.Place place, Readers.Room room, Stopwatch stopwatch) {
@@ -74,7 +76,7 @@ abstract class Seat implements GroupMember.Handler {
 
     /** Once the subscriber is closed. */
     final Receipt receipt() {
-        return new Receipt(place, startPosition, reachedPosition, count, hash(), audit(), fellBehind, caughtUp);
+        return new Receipt(place, startPosition, reachedPosition, count, hash(), audit(), fellBehindNs, caughtUp);
     }
 
     /** As {@link Receipt#hash}. */
@@ -95,7 +97,7 @@ abstract class Seat implements GroupMember.Handler {
 
     @Override
     public final void onFellBehind(long position) {
-        fellBehind++;
+        fellBehindNs.add(board.nowNs());
     }
 
     @Override
@@ -105,7 +107,7 @@ abstract class Seat implements GroupMember.Handler {
 
     /** Other threads ask only to show progress. */
     final boolean isBehind() {
-        return fellBehind > caughtUp;
+        return fellBehindNs.size() > caughtUp;
     }
 
     final boolean isOfRun(Message message) {

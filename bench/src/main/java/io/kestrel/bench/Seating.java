@@ -6,10 +6,10 @@ import io.kestrel.log.Filter;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 
 /**
  * Says what each subscriber reads, from where, and in which thread and process. The subscribers of one thread are a {@link Row}. Those that
@@ -122,13 +122,21 @@ final class Seating {
         };
     }
 
-    /** The subscribers that one of the plan's faults {@link #strikes}. */
-    Set<Integer> disturbed() {
-        return rows.stream()
-                .flatMap(row -> row.places.stream()
-                        .filter(place -> plan.faults().stream().anyMatch(fault -> strikes(fault.kind(), row, place))))
-                .map(Place::subscriber)
-                .collect(Collectors.toSet());
+    /** How often subscribers fell behind while no fault that {@link #strikes} them was being felt. */
+    long undisturbedFalls(List<Receipt> receipts, List<Saboteur.Strike> strikes) {
+        Map<Integer, Row> rowOf = new HashMap<>();
+        rows.forEach(row -> row.places.forEach(place -> rowOf.put(place.subscriber, row)));
+        long falls = 0;
+        for (Receipt receipt : receipts) {
+            Place place = receipt.place();
+            List<Saboteur.Strike> own = strikes.stream()
+                    .filter(strike -> strikes(strike.fault().kind(), rowOf.get(place.subscriber), place))
+                    .toList();
+            falls += receipt.fellBehindNs().stream()
+                    .filter(ns -> own.stream().noneMatch(strike -> strike.isFeltAt(ns)))
+                    .count();
+        }
+        return falls;
     }
 
     private boolean dependsOnFirstRelay(Place place) {

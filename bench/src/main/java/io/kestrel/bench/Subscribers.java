@@ -118,10 +118,9 @@ final class Subscribers implements AutoCloseable {
     }
 
     /** Once closed. */
-    void writeTo(ObjectNode json) {
+    void writeTo(ObjectNode json, List<Saboteur.Strike> strikes) {
         Plan.Audience audience = rig.plan().audience();
         List<Receipt> receipts = receipts();
-        Set<Integer> disturbed = seating.disturbed();
         boolean readsHere = audience.subscribers() > 0 && audience.housing().processes() == 0;
         json.put("subscribers", audience.everyone());
         json.put(
@@ -130,13 +129,8 @@ final class Subscribers implements AutoCloseable {
         json.put("subscriber_groups", audience.housing().groups());
         json.put("subscriber_processes", processes.size() + (readsHere ? 1 : 0));
         json.put("via", audience.via().name().toLowerCase(Locale.ROOT));
-        json.put("fell_behind", receipts.stream().mapToLong(Receipt::fellBehind).sum());
-        json.put(
-                "fell_behind_undisturbed",
-                receipts.stream()
-                        .filter(receipt -> !disturbed.contains(receipt.place().subscriber()))
-                        .mapToLong(Receipt::fellBehind)
-                        .sum());
+        json.put("fell_behind", receipts.stream().mapToLong(receipt -> receipt.fellBehindNs().size()).sum());
+        json.put("fell_behind_undisturbed", seating.undisturbedFalls(receipts, strikes));
         json.put("caught_up", receipts.stream().mapToLong(Receipt::caughtUp).sum());
         furthest()
                 .ifPresent(audit -> json.put("stream_messages", audit.count())

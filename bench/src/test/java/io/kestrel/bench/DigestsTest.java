@@ -72,11 +72,11 @@ class DigestsTest {
         CRC32C checksum = new CRC32C();
         checksum.update(stream, 0, bytes);
         Seating.Place place = new Seating.Place(0, new int[0], true, List.of());
-        return new Receipt(place, START, START + bytes, 4, checksum.getValue(), null, 0, 0);
+        return new Receipt(place, START, START + bytes, 4, checksum.getValue(), null, List.of(), 0);
     }
 
     private static Receipt ofTopics(long position, long count, long sum) {
         Seating.Place place = new Seating.Place(0, new int[] {0, 2}, false, List.of());
-        return new Receipt(place, START, position, count, sum, null, 0, 0);
+        return new Receipt(place, START, position, count, sum, null, List.of(), 0);
     }
 }
