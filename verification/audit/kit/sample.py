@@ -16,7 +16,7 @@ def sample():
     observations = {**of_nodes(), **of_clients(), **of_losses(), **of_endings(), **of_overload()}
     observations.update(of_members_filters_and_services())
     observations.update(of_backups(), **of_rolling_changes_and_forwarding(), **of_the_peak())
-    observations.update(of_stores_sites_and_departures(), **of_adapters(), **of_old_numbers())
+    observations.update(of_stores_sites_and_departures(), **of_adapters(), **of_old_numbers(), **of_groups())
     return Record(files(), {**{name: [value] for name, value in observations.items()}, **of_holders()})
 
 
@@ -431,3 +431,12 @@ def of_holders() -> dict[str, list[Any]]:
         "idle gateway": [{"client": 12, "until": START + SECONDS}],
         "dead gateway": [{"client": 11, "killed": START, "awaited until": START + 4}],
     }
+
+
+def of_groups() -> dict[str, Any]:
+    """One member gets its two messages. The other gets one, and is told of a loss."""
+    due = [{"position": 64 * seq, "client": 1, "seq": seq, "digest": str(seq)} for seq in (1, 2)]
+    lines = [{"member": name, **message} for name, part in (("a", due), ("b", due[:1])) for message in part]
+    members = {"a": {"due": due, "end": None}, "b": {"due": due[:1], "end": "lost"}}
+    ending = {"member": "b", "event": "ended", "reason": "Its messages were lost."}
+    return {"group's ending": {"case": "a loss", "members": members, "status": 0, "lines": [*lines, ending]}}

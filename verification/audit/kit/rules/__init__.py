@@ -89,6 +89,6 @@ def forged(name, path, value):
 
 from kit.rules import stream, nodes, clients, history, endings, overload  # noqa: E402 (they register themselves)
 from kit.rules import members, filters, relays, services, backups, rolling, stores, peak, peak_timing  # noqa: E402
-from kit.rules import adapters, old_numbers, holders  # noqa: E402
+from kit.rules import adapters, old_numbers, holders, groups  # noqa: E402
 
 RULES.sort(key=lambda registered: registered.promise)

@@ -45,5 +45,6 @@ from kit.scenarios import (
     stores,
     old_numbers,
     holders,
+    groups,
     peak,
 )  # noqa: E402 (they register themselves)
