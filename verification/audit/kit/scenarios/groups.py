@@ -45,9 +45,9 @@ def group_endings(cluster: Cluster) -> None:
     """Groups, with limited keys and blocks too, meet an expiry, the revocation of their key and an accepted loss."""
     cluster.found(segment="1MiB")
     clients, full = cluster.clients, cluster.folder / "operator.key"
-    limited, doomed = (cluster.add_key(name, "subscribe", "--client", "1,3,51") for name in ("limited", "doomed"))
+    limited, doomed = (cluster.add_key(name, "subscribe", "--client", "1-51") for name in ("limited", "doomed"))
     old = acknowledged(cluster, 1, 1, 4000, scale=20)
-    kept = old[3500:] + acknowledged(cluster, 2, 1, 300) + acknowledged(cluster, 3, 1, 300)
+    kept = old[3500:] + acknowledged(cluster, 60, 1, 300) + acknowledged(cluster, 3, 1, 300)
     border = kept[0]["position"]
 
     cluster.must(clients.run("expire", "--before", border, "--yes"), "expire")
