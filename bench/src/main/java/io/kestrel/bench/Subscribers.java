@@ -129,7 +129,11 @@ final class Subscribers implements AutoCloseable {
         json.put("subscriber_groups", audience.housing().groups());
         json.put("subscriber_processes", processes.size() + (readsHere ? 1 : 0));
         json.put("via", audience.via().name().toLowerCase(Locale.ROOT));
-        json.put("fell_behind", receipts.stream().mapToLong(receipt -> receipt.fellBehindNs().size()).sum());
+        json.put(
+                "fell_behind",
+                receipts.stream()
+                        .mapToLong(receipt -> receipt.fellBehindNs().size())
+                        .sum());
         json.put("fell_behind_undisturbed", seating.undisturbedFalls(receipts, strikes));
         json.put("caught_up", receipts.stream().mapToLong(Receipt::caughtUp).sum());
         furthest()

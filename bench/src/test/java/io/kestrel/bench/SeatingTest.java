@@ -20,12 +20,14 @@ class SeatingTest {
     @Test
     void faultExcusesItsOwnVictimsUntilTheyAreLevel() {
         assertThat(undisturbedFalls("10s:pause-readers:2s", FROZEN, 12, 14)).isZero();
-        assertThat(undisturbedFalls("10s:kill-relay:0s", BEHIND_FIRST_RELAY, 11)).isZero();
+        assertThat(undisturbedFalls("10s:kill-relay:0s", BEHIND_FIRST_RELAY, 11))
+                .isZero();
     }
 
     @Test
     void faultExcusesNobodyElse() {
-        assertThat(undisturbedFalls("10s:pause-readers:2s", BEHIND_FIRST_RELAY, 12)).isOne();
+        assertThat(undisturbedFalls("10s:pause-readers:2s", BEHIND_FIRST_RELAY, 12))
+                .isOne();
         assertThat(undisturbedFalls("10s:kill-leader", FROZEN, 12)).isOne();
     }
 
@@ -36,12 +38,14 @@ class SeatingTest {
 
     @Test
     void faultExcusesNoFallAfterItsVictimsAreLevel() {
-        assertThat(undisturbedFalls("10s:kill-relay:0s", BEHIND_FIRST_RELAY, 11, 45)).isOne();
+        assertThat(undisturbedFalls("10s:kill-relay:0s", BEHIND_FIRST_RELAY, 11, 45))
+                .isOne();
     }
 
     @Test
     void relayThatStaysDeadExcusesItsReadersToTheEnd() {
-        assertThat(undisturbedFalls("10s:kill-relay", BEHIND_FIRST_RELAY, 9, 45)).isOne();
+        assertThat(undisturbedFalls("10s:kill-relay", BEHIND_FIRST_RELAY, 9, 45))
+                .isOne();
     }
 
     /** The fault's victims are level after five seconds. */
@@ -56,13 +60,18 @@ class SeatingTest {
         Cluster cluster = new Cluster(1, addresses(1000, 2000, 3000), addresses(4000, 5000), Settings.defaults(3));
         Seating seating = new Seating(plan, cluster, 0, 1);
         Seating.Place place = seating.rows.get(subscriber).places().getFirst();
-        List<Long> fellNs = Arrays.stream(fellAtSeconds).mapToObj(seconds -> seconds * SECOND_NS).toList();
+        List<Long> fellNs = Arrays.stream(fellAtSeconds)
+                .mapToObj(seconds -> seconds * SECOND_NS)
+                .toList();
         return seating.undisturbedFalls(
                 List.of(new Receipt(place, 0, 0, 0, 0, null, fellNs, 0)),
-                List.of(new Saboteur.Strike(fault, fault.atNs(), fault.atNs() + 5 * SECOND_NS, -1, Saboteur.Sequel.NONE)));
+                List.of(new Saboteur.Strike(
+                        fault, fault.atNs(), fault.atNs() + 5 * SECOND_NS, -1, Saboteur.Sequel.NONE)));
     }
 
     private static List<Long> addresses(int... ports) {
-        return Arrays.stream(ports).mapToObj(port -> Address.parse("127.0.0.1:" + port)).toList();
+        return Arrays.stream(ports)
+                .mapToObj(port -> Address.parse("127.0.0.1:" + port))
+                .toList();
     }
 }
