@@ -27,7 +27,9 @@ class Group:
 
     def __init__(self, cluster: Cluster, key: Path, via: str, stream: list[Any], **members: Member) -> None:
         self.cluster = cluster
-        self.members = {name: {"due": member.part(stream), "end": member.end} for name, member in members.items()}
+        self.members: dict[str, Any] = {
+            name: {"due": member.part(stream), "end": member.end} for name, member in members.items()
+        }
         listed = (f"{name}:{one.position}:{','.join(map(str, one.clients))}" for name, one in members.items())
         self.program = cluster.clients.java("Members.java", key, via, *listed)
 
