@@ -6,7 +6,8 @@ public enum MoldCounter {
     PACKETS_REWOUND("MoldUDP64 packets sent again to the whole line."),
     REPLIES("MoldUDP64 requests answered by unicast."),
     REMINDERS("MoldUDP64 heartbeats sent to a receiver that fell silent after an answer."),
-    REQUESTS_SUPPRESSED("MoldUDP64 requests for a packet that had just been resent three times, or that a needless reminder drew."),
+    REQUESTS_SUPPRESSED(
+            "MoldUDP64 requests for a packet that had just been resent three times, or that a needless reminder drew."),
     REQUESTS_REFUSED("MoldUDP64 requests from an unlisted address, or for what this session cannot supply.");
 
     public final String help;

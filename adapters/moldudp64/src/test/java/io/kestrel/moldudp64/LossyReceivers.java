@@ -52,16 +52,16 @@ final class LossyReceivers {
     }
 
     void step() {
- rig.nowNs += STEP_NS;
-            while (!inFlight.isEmpty() && inFlight.element().arrivalNs <= rig.nowNs) {
-                inFlight.remove().arrival.run();
-            }
-            rig.cycle();
-            rig.sent.forEach(this::route);
-            rig.sent.clear();
-            rig.loads.forEach(load -> load.result().complete(Optional.of(chunkFrom(load.first()))));
-            rig.loads.clear();
-            worstLag = Math.max(worstLag, lag());
+        rig.nowNs += STEP_NS;
+        while (!inFlight.isEmpty() && inFlight.element().arrivalNs <= rig.nowNs) {
+            inFlight.remove().arrival.run();
+        }
+        rig.cycle();
+        rig.sent.forEach(this::route);
+        rig.sent.clear();
+        rig.loads.forEach(load -> load.result().complete(Optional.of(chunkFrom(load.first()))));
+        rig.loads.clear();
+        worstLag = Math.max(worstLag, lag());
     }
 
     long lag() {
