@@ -90,7 +90,7 @@ It was an EPYC of family 25 with AVX-512. We ran each case three times in turn, 
 | 2,000 of blocks | 167; 0; 83 | 505 to 1,010, with two relays and one lane | 417; 533; 52 |
 
 **The count flatters.** The benchmark calls a subscriber disturbed if any fault of the run strikes its process, however much later. In two runs of the 5,000, the report for each second shows 313 behind from the warm-up on, in such a process. One of those groups never came back (slow-893).
-The old build had one such run in the comparison above, on a host that was short of cores, and the new one none. We have not traced it. A core that the host withholds, the core's other thread and the compiler are all possible.
+The old build had one such run in the comparison above, on a host that was short of cores, and the new one none. We suspected a core that the host withholds, the core's other thread and the compiler. [A later trace](the-crowd-at-full-size.md#the-one-slow-group) found false sharing, and the count has been mended.
 
 **Why 2,000 fail.** The cluster was short of the peak before the first fault, since three nodes, four relays, ten witnesses and the publisher had eight cores. It sank further while a relay's readers fetched copies, and the groups have no reserve for the bursts that follow.
 Those low counts therefore say little, as the stream was slower. That job still needs a second host.

@@ -129,3 +129,66 @@ We did not run the crowd on separate hosts.
 ## The one slow group
 
 **The question for a borrowed machine.** Why is one group of sixteen sometimes too slow, when the mean is 65% busy (slow-893)? It has shown only with all 5,000 at the peak, which fill 32 cores, and our own machine was full. One machine answers it.
+
+It was an EPYC of family 26 with AVX-512, which we kept for 11 minutes. **No group fell behind in 13 runs, so we traced a smaller excess, and not the failure itself.** They measured 7 or 15 s, after 12 or 36 s of warm-up.
+In two runs each group's thread printed, every second, its time on a core and waiting for one, its source, and how long a fixed sum took. The others had the ordinary build, with the threads' times read from outside.
+
+| suspect | evidence | verdict |
+|---|---|---|
+| An uneven deal | In 200 computed seatings the busiest group had 4% more deliveries than the mean, and 9% at worst. | No. |
+| A costlier path | Every traced group was live, on one reader of shared memory. | Not here. It cannot say what follows a first fall. |
+| A bad compilation | Four groups share a process's code, and the dear one's three neighbours were ordinary. | No. |
+| A slow core, or stolen time | Threads changed core from second to second, and the 16 cores lost about the same time. A group's fixed sum was as quick as the others'. | Not here. The first host may have differed. |
+| The collector's card table, which a group marks for each message | With `UseCondCardMark` the mean was 56 to 61% busy, and without it 59 to 61%, in three runs each. | Our first guess, and wrong. |
+| **Where its objects lie** | See below. | Yes. |
+
+Most groups were 54 to 64% busy, but often one of a process's four took 65 to 68%. We dumped the heaps of four such processes without a collection, and listed what lay beside each group's busiest objects.
+**In all four, the dear group's `FilterTable` came directly after the class's shared empty list, and none of the other twelve groups' did.** That is no accident: the class makes the list just before its first table.
+The table's thread stores to it for every message, and the other three read the list for every message that none of their members wants. In two dumps they shared a cache line. In the other two the list ended where the table's line began, and we suppose that a speculative read of its first element fetches that.
+The first table is usually that of a process's first group, which has 313 members and not 312, as both groups that failed had.
+
+| option | verdict |
+|---|---|
+| An empty list for each table | Chosen. It costs nothing, and removes the one pairing that every process has. |
+| Pad all that a group writes for each message | Not built. That is seven classes, and no other pairing was seen to cost time. But their addresses show that a collection mixes the groups' objects, with two groups' readers 144 bytes apart. `GroupLayoutTest` holds this as an expected failure. |
+| Spread a group that is too slow over two threads | Not built. The group cannot know that a core is free. |
+
+**Timing did not confirm the gain.** We ran old and new in turn, four times each for 7 s after 15 s of warm-up, on an EPYC of family 25 without AVX-512. The first machine was no longer ours.
+
+| | old | new |
+|---|---|---|
+| how busy the groups were, in the runs that kept up | 72 to 82%; 65 to 79% | 70 to 83%; 70 to 85%; 68 to 83% |
+| runs in which most subscribers fell behind | 2 | 1 |
+| four groups of the delivery yardstick, ns a message | 112 to 175 | 113 to 172 |
+
+That host showed no single dear group in either build, and its noise is larger than the effect. In the three failures the groups' threads waited for their own cores, for up to half of the time. We suspect their processes' compilers after so short a warm-up, and did not trace it.
+So slow-893 stays open. A sixth more does not take a group from 65% to 100%, though a host whose cores are further apart would pay more for the same line.
+
+**The count is mended.** `fell_behind_undisturbed` now excuses a fall only from the moment that a fault strikes that subscriber until the fault's victims are level. The runs with faults have not been repeated with it.
+
+## The aims, and what is left
+
+The aims are for 2M messages a second, in three runs of 60 s. [Capacity](../docs/internals/capacity.md) has each figure's conditions.
+
+| aim | latest figure | designs built | what is left |
+|---|---|---|---|
+| 5,000, mostly of ten topics: none falls behind | **Met** without faults on tmpfs, and in one run on disk. **Missed** in two of three runs with faults, where a group was behind before the first. | A copy each; [groups](groups.md); members in arrays; [two ways to deal relays](dealing-relays.md) | 10.2 cores, against the prototype's 1.5. Of a delivery's 225 instructions, 140 are the handler's. slow-892 and slow-893. |
+| Their p99 is within 1.5 times the acknowledgments' | **Met:** 20 to 24 ms for both, and 49 against 37 on disk. | | |
+| That is within 1.25 times a run with four | **Missed:** 14 to 17 times. | Shared cores; cores of their own; [longer naps](naps.md) | The nodes run for 6.7 cores and wait for 6.0. It needs a second host, and that was not run. |
+| 2,000 of the whole stream | **Met** without faults. **Missed** with them; 1,500 pass. | A copy each; shared blocks | 22.5 cores, against 21 for the checksums alone. |
+| 500 processes | **Met** in two runs, after minutes of warm-up. | A copy each; [an index](an-index-for-a-host.md); longer naps | 0.043 of a core each, of the 0.044 that there is. Nearly half is wake-ups. |
+| 500 sockets | **Missed:** 250 are at the edge, in runs of 5 s. | A walk for each reader; [bitmaps](filters-are-sets.md); [paced, longer turns](sockets-of-their-own.md) | 1,000 ns a delivery, against 300. |
+| 50 replays and a relay's restart: all level, at three times the stream's rate | All level on shared memory, in single runs. The rate is **missed:** 2.6 and 2 times. Fifty over UDP gained, but were not level after 8 s. | [Loans](lending-replays.md); [sweeps](one-sweep.md); a sweep that waits | The cap on replays allows 4.6 times. Readers are short of cores, and a feed indexes each pack of riders apart. |
+| A loss for 2,000 sockets, and stalls, leave publishers alone | The loss: **met** at 300k in two runs of three. The stalls: **not shown.** In single runs publishers waited up to 91 and 11 ms, and their p99 was 27 ms as readers woke. | Sweeps, with and without a ring on the leader | That wait was not traced. No effect at all is the limit. |
+| The tail under bursts | **Met** for 8 s: 5.9 and 3.7 ms, against 6.1 and 4.2. | | slow-1 and hang-4 are open. |
+| A chain of relays on separate hosts | **Not run,** as it was to follow the first two aims. Relays do not compress. | | |
+
+Where each new path meets a limited key (K), a revocation (R), an expiry (E) and an accepted loss (L):
+
+| path | simulator | chaos | audit |
+|---|---|---|---|
+| groups | K, R, E, L | with none of them | K, R, E, L |
+| filters and keys that are sets | K, R, E, L | K, R | K; sets of client IDs with R, E and L too |
+| sweeps | R, E, L | with none of them | with none of them |
+
+Chaos never accepts a loss.
