@@ -45,7 +45,6 @@
     <tests.parallel>false</tests.parallel>
     <!-- Checks of taste that fight flyweights, ordinals on the wire and one-line Javadoc. -->
     <errorprone.off>-Xep:EnumOrdinal:OFF -Xep:OperatorPrecedence:OFF -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:StringSplitter:OFF -Xep:InlineMeSuggester:OFF -Xep:AddressSelection:OFF -Xep:ThreadPriorityCheck:OFF</errorprone.off>
-    <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated(-test)?-sources/.* ${errorprone.off}</errorprone>
     <tests.excluded>no-such-tag</tests.excluded>
     <!-- When to build what only the release's tarball needs. The launcher's build sets it to none. -->
     <release.phase>package</release.phase>
@@ -252,7 +251,7 @@
             <arg>-XDcompilePolicy=simple</arg>
             <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
             <arg>--should-stop=ifError=FLOW</arg>
-            <arg>${errorprone}</arg>
+            <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated(-test)?-sources/.* ${errorprone.off}</arg>
             <arg>-J-XX:TieredStopAtLevel=1</arg>
             <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
             <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
@@ -386,25 +385,6 @@
           </plugin>
         </plugins>
       </build>
-    </profile>
-
-    <profile>
-      <!-- One half of `mvn verify`, for .ci/run: cli's real processes and all of checks, which then wait for no lint or unit test. -->
-      <id>long-half</id>
-      <properties>
-        <errorprone>-Xlint:all</errorprone>
-        <format.phase>none</format.phase>
-        <maven.test.skip>true</maven.test.skip>
-      </properties>
-    </profile>
-
-    <profile>
-      <!-- The other half: the format, the lint, and every other test. -->
-      <id>short-half</id>
-      <properties>
-        <release.phase>none</release.phase>
-        <skipITs>true</skipITs>
-      </properties>
     </profile>
   </profiles>
 </project>

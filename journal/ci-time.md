@@ -105,6 +105,8 @@ Long classes also start first, which was not timed.
   | `ClientIT` | It reads one message at each poll, while its neighbours publish thousands on the same cluster. They had run in turn only by chance. | It is `@OneAtATime`, and so is `VerbsIT`. |
   | `FixGatewayIT` | It closed a session before confirming a report, and the report came again, as documented. | It waits for the confirmation. |
 
+- **The two halves were taken out again** ("Run the CI as one build again"). They would save two minutes, but put unit tests that time themselves beside the tests that fill every core.
+  Run beside other work at a low priority, `S3StoreTest` deleted 6.6 segments a second, where it needs 8. The halves had never passed together.
 - **We took `SlowStoreScenarioTest` for the simulator's main cost,** as its cases sum to 4,868 s. That is waiting time at the lowest priority. A seed costs 15 s, and the class about 1,300.
 - **A heap of numbers for the simulator's events** looked worth a sixth in a profile. With the same traces, it gained nothing that could be told from the noise. Nor did compact object headers, or compressed pointers. Otherwise the profile is flat: no method has over 5%.
 - **The JDK's internal continuations** would save two wake-ups for each turn of a task that may block; the kernel has a fifth of such a scenario's time. They were written and not run: the simulator may switch tasks inside another's monitor, and we could not show that to be safe.
@@ -116,7 +118,7 @@ An S3 client's process that was killed left its folder behind, which the node no
 
 ## What is left
 
-1. Time the present settings on a quiet host. We expect about 18 minutes, from the tests' sum over 7 threads. Then try 8 and 9.
+1. Time the present settings on a quiet host. We expect about 20 minutes, from the tests' sum over 7 threads. Then try 8 and 9.
 2. Two fifths of the time is in nodes with the real flags, mostly compiling. If the launcher itself made and used an archive, users' nodes would start a third sooner, and those tests would save a fifth with the real flags.
 3. The two FIX classes start six nodes for each of their 43 tests, and could share them.
 4. Running `init`, `format` and `key add` inside the test's JVM would save up to 1,300 s.
