@@ -101,7 +101,7 @@ Long classes also start first, which was not timed.
 
   | test | cause | change |
   |---|---|---|
-  | `ListOfStoresIT` | Its first publish ran out of time, while its nodes and their S3 clients started at a low priority. | It is `@AsInProduction`. |
+  | `ListOfStoresIT` | Its first publish ran out of time, while its nodes and their S3 clients started at a low priority. | It waits until the bucket is adopted. We first gave it a higher priority, and it failed again. On four busy cores, 900b635e2 and this build then took 5.1 and 5.8 s from the election to the first acknowledgment, 3.8 and 4.7 s of it before the adoption. |
   | `ClientIT` | It reads one message at each poll, while its neighbours publish thousands on the same cluster. They had run in turn only by chance. | It is `@OneAtATime`, and so is `VerbsIT`. |
   | `FixGatewayIT` | It closed a session before confirming a report, and the report came again, as documented. | It waits for the confirmation. |
 

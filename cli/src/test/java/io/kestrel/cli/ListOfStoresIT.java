@@ -66,7 +66,6 @@ class ListOfStoresIT {
 
     /** Random bytes are stored as they are, so adding CRC32C's polynomial to them keeps the checksums of both the piece and the batch. */
     @Test
-    @AsInProduction
     void messageThatIsChangedInOneStoreUnderEveryChecksumIsServedFromTheOtherAndMended() throws IOException {
         try (S3Proxy s3 = new S3Proxy(s3Folder);
                 ProcessCluster cluster = ProcessCluster.started(
@@ -75,6 +74,10 @@ class ListOfStoresIT {
                         "cold_endpoint=" + s3.endpoint(),
                         SMALL_DISK);
                 Kestrel kestrel = Kestrel.connect(cluster.file)) {
+            // A new cluster takes no request before that, and its S3 clients can take seconds to start.
+            Run.until(
+                    "the bucket is adopted",
+                    () -> cluster.logs().stream().anyMatch(log -> log.contains(s3.endpoint() + " is this cluster's")));
             Gateway gateway = kestrel.gateway(9);
             Random random = new Random(1);
             byte[][] messages = new byte[32][16 << 10];
