@@ -1,9 +1,9 @@
 # Measuring release 0.3.0
 
 **Problem.** The manual mixed three builds, two load generators and several days, so no two of its figures could be compared. It was to show one build, timed by turns with its yardsticks.
-**That worked for the main job only.** The host of the last sitting was so busy that its runs say little, and there was no time for another.
+**The first attempt worked for the main job only,** as the host of its last sitting was so busy that those runs say little. The manual now shows [the second attempt](#the-second-attempt).
 
-*New* is 1dd15233e. The fixes after it were not timed, and some touch the lanes and the sending of datagrams. Each build ran its own load generator, so only *new* has [the mended one](the-ceiling.md#the-generator).
+In the first, *new* is 1dd15233e. The fixes after it were not timed, and some touch the lanes and the sending of datagrams. Each build ran its own load generator, so only *new* has [the mended one](the-ceiling.md#the-generator).
 Each sitting had a fresh 32-core Zen 3 virtual machine with Linux 6.18, in which 16 processes first wrote 6 GiB each. The cases took turns in three rounds, always in the same order.
 Every run is listed. Times are in ms, and withheld time is in core-seconds over the whole run, which took 20 to 30 s for Kestrel and about 10 for the floor. The floor's 200 means 200 or more. No run had a violation.
 
@@ -170,6 +170,139 @@ The host withheld 1 to 42% from all but a few runs. *plain* is *new* with `Encry
 - **What we would change:** probe the host for a few seconds and leave a busy one, instead of running 20 minutes on it.
 
 [The chart of latency against load](latency-against-load.svg), which `bench/draw-curve` draws, left the manual with the figures of 0.2.0 that it showed, as this build has only two quiet points for it.
+
+## The second attempt
+
+The product had changed, in clients' timers among much else, and the other cases still lacked quiet runs. Two sittings of about 17 minutes had the same kind of machine and preparation. No run was made again, and none had a violation.
+
+### The main job again
+
+*New* is d72e93d69. The host withheld under 0.2% from every run.
+
+| case | build | round | withheld, s | held, k/s | p50 | p99 | longest | delivery p99 | leader's cores | notes |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| peak | new | 1 | 0.6 | 2,000 | 1.00 | 4.2 | 28 | 4.7 | 10.4 | |
+| | | 2 | 0.2 | 1,999 | 0.98 | 3.7 | 11 | 4.3 | 10.4 | |
+| | | 3 | 0.1 | 2,000 | 0.86 | 2.5 | 21 | 6.4 | 10.2 | |
+| peak | f74c9c26 | 1 | 1.4 | 2,000 | 0.96 | 3.2 | 11 | 3.4 | 10.4 | |
+| | | 2 | 0.3 | 2,000 | 0.90 | 2.7 | 24 | 2.9 | 10.3 | |
+| | | 3 | 0.1 | 2,000 | 0.82 | 2.3 | 6.3 | 2.5 | 10.4 | |
+| peak | ca1a275 | 1 | 0.6 | 2,000 | 6.9 | 1,751 | 1,864 | 1,751 | 7.3 | |
+| | | 2 | 0.1 | 1,998 | 1.37 | 204 | 403 | 206 | 7.3 | |
+| | | 3 | 0.1 | 1,999 | 1.32 | 419 | 551 | 420 | 7.3 | |
+| peak | floor | 1 | 0.1 | 2,000 | 0.62 | 1.09 | | | | |
+| | | 2 | 0.0 | 2,000 | 0.64 | 1.02 | | | | |
+| | | 3 | 0.0 | 2,000 | 0.52 | 0.88 | | | | |
+| peak | Aeron | 1 | 0.1 | 1,532 | 2.2 | 3,316 | 3,519 | | 5.3 | unanswered: 3,046,721 |
+| | | 2 | 0.1 | 1,542 | 1.81 | 3,314 | 3,416 | | 5.3 | unanswered: 2,828,260 |
+| | | 3 | 0.1 | 2,000 | 1.68 | 4.2 | 13 | | 5.4 | |
+| light | new | 1 | 0.1 | 100 | 0.79 | 1.63 | 5.9 | 1.52 | 5.7 | |
+| | | 2 | 0.1 | 100 | 0.87 | 1.81 | 7.9 | 1.70 | 5.8 | |
+| | | 3 | 0.1 | 100 | 0.76 | 1.94 | 6.9 | 1.84 | 5.6 | |
+| light | f74c9c26 | 1 | 0.3 | 100 | 0.79 | 1.74 | 5.5 | 1.68 | 5.8 | |
+| | | 2 | 0.1 | 100 | 0.77 | 1.56 | 6.1 | 1.52 | 5.7 | |
+| | | 3 | 0.1 | 100 | 0.72 | 1.89 | 8.0 | 1.81 | 5.5 | |
+| light | ca1a275 | 1 | 0.1 | 100 | 0.54 | 1.39 | 4.6 | 1.40 | 7.3 | |
+| | | 2 | 0.0 | 100 | 0.44 | 0.97 | 4.6 | 0.97 | 7.3 | |
+| | | 3 | 0.0 | 100 | 0.47 | 1.13 | 3.7 | 1.13 | 7.3 | |
+| light | floor | 1 | 0.0 | 100 | 0.31 | 0.56 | | | | |
+| | | 2 | 0.0 | 100 | 0.34 | 0.62 | | | | |
+| | | 3 | 0.0 | 100 | 0.34 | 0.63 | | | | |
+| light | Aeron | 1 | 0.1 | 100 | 0.79 | 1.32 | 7.1 | | 5.3 | |
+| | | 2 | 0.1 | 100 | 0.78 | 1.22 | 4.1 | | 5.3 | |
+| | | 3 | 0.0 | 100 | 0.77 | 1.16 | 2.5 | | 5.3 | |
+| kill | new | 1 | 0.3 | 1,997 | 1.08 | 11 | 28 | 10 | 10.2 | gap 8.1; wait 28; delivery 25; elections: 1 |
+| | | 1 | 0.4 | 1,999 | 1.07 | 14 | 33 | 15 | 10.7 | gap 8.7; wait 33; delivery 28; elections: 1 |
+| | | 2 | 0.2 | 1,994 | 0.97 | 9.4 | 28 | 8.5 | 10.7 | gap 11; wait 28; delivery 23; elections: 1 |
+| | | 2 | 0.1 | 1,995 | 0.95 | 11 | 28 | 9.0 | | gap 11; wait 28; delivery 25; elections: 1 |
+| | | 3 | 0.2 | 1,996 | 0.93 | 6.6 | 20 | 6.7 | | gap 8.0; wait 20; delivery 15; elections: 1 |
+| | | 3 | 0.2 | 1,994 | 0.88 | 7.2 | 25 | 11 | 10.5 | gap 10; wait 25; delivery 24; elections: 1 |
+| kill | f74c9c26 | 1 | 0.3 | 1,999 | 0.97 | 19 | 37 | 19 | 10.3 | gap 20; wait 37; delivery 32; elections: 1 |
+| | | 2 | 0.1 | 1,999 | 0.83 | 5.6 | 20 | 6.3 | | gap 12; wait 20; delivery 20; elections: 1 |
+| | | 3 | 0.1 | 1,992 | 0.87 | 6.0 | 18 | 6.0 | 10.6 | gap 8.3; wait 18; delivery 16; elections: 1 |
+| freeze | new | 1 | 0.4 | 1,998 | 1.10 | 49 | 69 | 63 | 6.5 | gap 49; wait 69; delivery 89; elections: 1 |
+| | | 2 | 0.1 | 2,000 | 1.02 | 8.7 | 28 | 9.2 | 6.1 | gap 17; wait 28; delivery 25; elections: 1 |
+| | | 3 | 0.1 | 1,998 | 1.04 | 10 | 27 | 11 | 6.2 | gap 17; wait 27; delivery 26; elections: 1 |
+| freeze | f74c9c26 | 1 | 0.6 | 2,000 | 1.04 | 23 | 47 | 25 | 6.3 | gap 24; wait 47; delivery 44; elections: 1 |
+| | | 2 | 0.1 | 1,997 | 0.85 | 18 | 35 | 17 | 6.1 | gap 20; wait 35; delivery 34; elections: 1 |
+| | | 3 | 0.1 | 1,999 | 0.92 | 19 | 47 | 19 | 6.3 | gap 23; wait 47; delivery 45; elections: 1 |
+
+- **The peak is slower than f74c9c26's in every round:** by 4, 8 and 5% at p50, and 31, 34 and 8% at p99. The ranges overlap, and the first attempt saw no difference. [The cipher's own cost](choosing-a-cipher.md) is of about this size.
+  The two load generators differ too: the p99 of their lateness was 0.44 to 0.54 ms in *new*, and 0.23 to 0.28 in f74c9c26. We did not separate these causes.
+- **Nothing shows that [the clients' new timers](asking-a-slow-node.md) slowed fail-over.** A kill costs 28 (33), against 26 (31) in the first attempt. f74c9c26 has 20 (37) now, and had 31 (34) then, so three runs cannot rank the two.
+  A freeze cost 27, 28 and 69. The last was on a quiet host, which speaks against our guess above that the host's stalls explain long freezes. It was not traced.
+- **Aeron is at its limit at the peak on this disk.** It held the rate in two runs of three before, and in one now. So its median p99, 258 then and 3,314 now, says only whether it fell behind.
+
+### The other cases again
+
+*New* is 9e9be2ba4. The host withheld over 1% from seven of these 39 runs, and 2.9% at most. *early2Mall* is the peak with a service, and *return* a follower that is down for 2 s.
+
+| case | build | round | withheld, s | held, k/s | p50 | p99 | longest | delivery p99 | leader's cores | notes |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| tmpfs | new | 1 | 0.1 | 2,000 | 0.29 | 1.30 | 6.2 | 1.14 | 10.1 | |
+| | | 2 | 2.2 | 2,001 | 0.46 | 1.74 | 6.7 | 1.82 | 10.6 | |
+| | | 3 | 2.1 | 2,000 | 0.47 | 1.67 | 8.0 | 2.1 | 10.7 | |
+| tmpfs | floor | 1 | 0.0 | 2,000 | 0.20 | 0.48 | | | | |
+| | | 2 | 0.1 | 2,000 | 0.33 | 0.65 | | | | |
+| | | 3 | 0.1 | 2,000 | 0.28 | 0.57 | | | | |
+| fresh | new | 1 | 0.3 | 1,999 | 1.39 | 3.6 | 9.0 | 4.1 | 10.3 | |
+| | | 2 | 3.4 | 1,999 | 1.76 | 6.2 | 12 | 6.5 | 10.4 | |
+| | | 3 | 2.7 | 1,999 | 1.56 | 5.1 | 9.7 | 5.4 | 10.3 | |
+| fresh | floor | 1 | 0.0 | 2,000 | 0.99 | 1.44 | | | | |
+| | | 2 | 0.5 | 2,000 | 1.20 | 3.7 | | | | |
+| | | 3 | 0.4 | 2,000 | 1.17 | 3.4 | | | | |
+| early2Mall | new | 1 | 1.3 | 1,999 | 1.33 | 5.3 | 40 | | 10.8 | early 1.57 / 25; logged 3.1 / 52 |
+| | | 2 | 2.8 | 1,997 | 2.2 | 7.9 | 22 | | 10.6 | early 2.9 / 27; logged 6.3 / 43 |
+| | | 3 | 9.0 | 1,999 | 2.6 | 11 | 29 | | 10.4 | early 3.9 / 80; logged 8.4 / 104 |
+| early2Mall | 900b635e2 | 1 | 0.8 | 1,998 | 1.25 | 4.9 | 23 | | 10.6 | early 1.43 / 18; logged 3.1 / 35 |
+| | | 2 | 7.1 | 1,998 | 2.7 | 12 | 37 | | 10.5 | early 3.6 / 33; logged 7.9 / 60 |
+| | | 3 | 8.7 | 1,999 | 1.59 | 6.8 | 22 | | 10.7 | early 1.93 / 20; logged 3.6 / 38 |
+| 4cores | new | 1 | 0.1 | 1,999 | 1.97 | 8.9 | 31 | 8.2 | 3.7 | dropped: 0 |
+| | | 2 | 0.2 | 1,999 | 3.3 | 33 | 82 | 33 | 3.8 | dropped: 2,140 |
+| | | 3 | 0.1 | 1,999 | 1.85 | 9.2 | 29 | 7.9 | 3.7 | dropped: 0 |
+| 4000 | new | 1 | 10.8 | 1,993 | 1.73 | 18 | 64 | 16 | 10.5 | generator's p99 15 |
+| | | 2 | 2.2 | 1,990 | 1.85 | 22 | 59 | 20 | 10.5 | generator's p99 20 |
+| | | 3 | 0.1 | 1,992 | 1.08 | 13 | 69 | 12 | 10.0 | generator's p99 12 |
+| 4M | new | 1 | 22.2 | 3,990 | 5.4 | 16 | 41 | 19 | 9.9 | |
+| | | 2 | 5.5 | 3,997 | 3.2 | 12 | 31 | 13 | 10.3 | |
+| | | 3 | 0.1 | 3,999 | 1.25 | 7.4 | 36 | 7.8 | 10.9 | |
+| 6M | new | 1 | 17.7 | 5,994 | 1.35 | 27 | 54 | 27 | 11.4 | generator's p99 2.6 |
+| | | 2 | 1.7 | 5,995 | 0.83 | 4.8 | 15 | 4.4 | 11.5 | generator's p99 1.80 |
+| | | 3 | 0.1 | 5,999 | 0.61 | 2.9 | 12 | 4.1 | 11.4 | generator's p99 1.57 |
+| 8sock | new | 1 | 9.7 | 4,438 | 1,458 | 7,374 | 7,390 | 7,374 | 9.3 | subscribers fell behind: 1 |
+| | | 2 | 1.6 | 4,594 | 1,771 | 7,822 | 7,902 | 7,822 | 9.7 | |
+| | | 3 | 0.1 | 5,302 | 866 | 6,426 | 6,522 | 6,426 | 9.6 | |
+| shm | new | 1 | 1.1 | 100 | 0.077 | 0.27 | 4.0 | 0.27 | 5.8 | |
+| | | 2 | 0.4 | 100 | 0.076 | 0.37 | 8.9 | 0.37 | 5.7 | |
+| | | 3 | 0.1 | 100 | 0.074 | 0.20 | 2.8 | 0.19 | 5.0 | |
+| return | new | 1 | 19.4 | 1,999 | 2.5 | 15 | 31 | 16 | 9.3 | gap 4.8; wait 12; delivery 14; level after, s: 4.2 |
+| | | 2 | 4.6 | 1,999 | 1.50 | 11 | 25 | 12 | 9.7 | gap 6.2; wait 8.5; delivery 14; level after, s: 3.5 |
+| | | 3 | 0.2 | 1,999 | 1.10 | 6.1 | 14 | 6.8 | 9.8 | gap 4.2; wait 8.9; delivery 6.3; level after, s: 3.0 |
+
+- **Four cores and 6M are back near the earlier builds' figures below,** so the busy host explains most of those rows. One quiet run of four cores still had a p99 of 33, and dropped datagrams.
+- **8 sockets are not.** Offered 12M, the cluster took 4.4 to 5.3M, on a quiet host too, which is less than the 6M that it holds from 400. The generator itself ran 3 to 4.5 s late at p99, and we did not trace which held back which.
+- **A service's tail at the peak may have grown.** Two long tails had been seen after 900b635e2, so that build took turns here. Its early results' p99 was 18, 33 and 20, against 25, 27 and 80. The 80 lost 1% of the cores, but so did the 20. Three pairs do not settle it.
+
+### Beside the aims
+
+| case | aim | measured | |
+|---|---|---|---|
+| the peak on disk, over the floor's p50 and p99 | 1.25x, 1.5x | 1.6x, 3.6x | missed |
+| the same on fresh files | 1.25x, 1.5x | 1.3x, 1.5x; the p99 was 2.5x in the quietest round | missed |
+| the leader's cores at the peak; at 100k | 7; 3 | 10.4; 5.7 | missed |
+| four cores: p99, and datagrams dropped | 5; none | 9.2 (33); 2,140 in one run | missed |
+| held on tmpfs for 60 s | 8M | 6M for 5 s; 8M was not run | not shown |
+| from 8 sockets | 12M | 4.6M | missed |
+| held on disk for 60 s | up to 6M | 4M for 5 s | not shown |
+| 4,000 sockets: p99 | 8 | 18 (22) | missed |
+| 100k on disk, over Aeron's p50 and p99 | below 1 | 1.0x, 1.5x | missed |
+| shared memory: p99 | 0.1 | 0.27 (0.37) | missed |
+| the leader is killed: wait | 15 (30) | 28 (33) | missed |
+| the leader freezes: wait | 25 (40) | 28 (69), in three runs | missed |
+| a node returns: wait | 25 (50) | 25 (31) over the whole run; the table's *wait* covers only the kill | just met, in three runs |
+| and it is ready | in 2 s | caught up in 3.5 (4.2) s | not shown |
+
+Not run, for lack of time: one-way cuts, a wiped follower, 100k on tmpfs over UDP, a service at 100k, relays at 4M, and any run of 60 s.
 
 ## Figures that left the manual
 
