@@ -329,4 +329,5 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [The venue's loose ends](the-venues-loose-ends.md)
 - [The earlier bugs' cases, the model and the release, on 0.3.0](old-cases-on-0.3.0.md)
 - [An independent check of holders, silence and withheld orders, with the other features](check-of-holders-and-silence.md)
+- [The check of 0.3.0, repeated after the last fixes](check-of-0.3.0-repeated.md)
 - [An independent check of the fixes since 900b635e](check-of-the-fixes-since-900b635e.md)

@@ -31,18 +31,20 @@ Before each fault an ID is opened three times and freed. Afterwards it is opened
 
 ## Runs
 
-All were on a few cores of a crowded host.
+Most were on a few cores of a crowded host. [The repeated check](check-of-0.3.0-repeated.md) has later ones.
 
 | scenario | commit | verdict |
 |---|---|---|
 | `holders` | 900b635e2 | Interrupted after the restore: at a load of 130, the nodes took over 30 s to start and copy 32 MB. The two rules that had evidence held, on 1,533 openings. |
 | `holders` | 900b635e2 | 1,773 openings, 3,172 messages, 5 deaths. One rule failed, and was wrong; see below. |
+| `holders` | 9c4e10399 | All held: 2,711 openings, 4,801 messages, 5 deaths. |
 | `holders-in-an-upgrade` | 900b635e2; 59817a5db | All held: 1,699 and 2,154 openings. |
-| `expiry-in-an-upgrade` | 534a4beba | All held, but the standby's log showed that it had copied nothing until another node led. The scenario now waits for its copy. |
+| `expiry-in-an-upgrade` | 900b635e2, as a control | Failed, as it should: without the withholding, six readers got expired messages. |
+| | 534a4beba | All held, but the standby's log showed that it had copied nothing until another node led. The scenario now waits for its copy. |
 | | 534a4beba | **Failed:** the standby copied nothing in 30 s while the node that withheld led. It read through the relays' slots, which the withholding had closed. |
 | | f650f8262, with that mended | All held. |
 
 **A wrong rule.** After the restore, the check asked who held an ID, and resumed that holder. It was refused as `LOST`, and the rule called that a refusal without cause, as nobody had opened since the question.
 But that holder had opened before the loss, so the product was right. The rule now *demands* that refusal, and the same record was judged again.
 
-**Not shown:** that these scenarios fail on a build with the old bugs. The reuse of a generation would show in the first rule at once, but a false resume needed one chance in 524,288.
+**Not shown:** that the two scenarios about holders fail on a build with the old bugs. The reuse of a generation would show in the first rule at once, but a false resume needed one chance in 524,288.

@@ -2,7 +2,7 @@
 
 **Question.** Has work on 0.3.0 brought back a bug of an earlier release, and does the release open what those stored? An independent check ran what follows, on a host whose load was mostly between 100 and 250.
 
-**Answer.** It found no regression, and everything opened whole. It found one fault in `ops/drill`, and two gaps in the changelog. [A second sitting](#the-second-sitting) took up the cases that were left.
+**Answer.** It found no regression, and everything opened whole. It found one fault in `ops/drill`, and two gaps in the changelog. [A second sitting](#the-second-sitting) ran the cases that were left, and they all hold.
 
 ## The cases
 
@@ -30,20 +30,23 @@ Only 26 runs were on edc19002c, among them four repeats for late changes to sile
 
 ## The second sitting
 
-These ran two at a time on four to six cores, with the same changes to their keys, and without their controls. The build was replaced as main moved on, so a case that was running then may have met both.
+These ran two at a time, on a host whose load was between 30 and 160, with the same changes to their keys, and without their controls. The build was replaced as main moved on, so a case that was running then may have met both.
 
 | cases of the bugs of | builds | run | hold |
 |---|---|--:|--:|
 | 9013643: the 111 that were left | 900b635e2, 534a4beba, 59817a5db | 111 | 111 |
 | 9013643: two about bare mount points again, as folder stores had changed | 59817a5db | 2 | 2 |
-| 2467017b: those that are neither losses nor wrong answers | 59817a5db, f650f8262 | 11 | 10 |
+| 2467017b: those that are neither losses nor wrong answers | 59817a5db, f650f8262 | 65 | 65, four after the changes below |
 
-The first sitting had not kept the names of its 21 unrun cases of 2467017b. They are among 65, so all of those were queued.
+The first sitting had not kept the names of its 21 unrun cases of 2467017b. They are among 65, so all of those were run. Of the 305, only `retries-outlive-an-outage` has now never run on 0.3.0.
+Two cases hold although their rows stay among the known issues, other-297 and hang-274, whose own tests are harder. A case that starts a program with `examples/java.args` used the client of 900b635e2.
 
 | case | what it showed | verdict |
 |---|---|---|
 | `disaster-steps-are-refused` | No verdict, as it reads two pages that have been joined into docs/recovery.md. | It holds when it reads that page. |
-| `hold-on-an-index-loses-its-data` | No verdict, as nothing was deleted from its bucket. | We suspected the new check before deletions, but 900b635e2 did the same. Nodes now ask for locks with HEAD, which the case's stand-in for S3 lacked, and they rightly kept the objects and warned. |
+| `hold-on-an-index-loses-its-data` | No verdict, as nothing was deleted from its bucket. | We suspected the new check before deletions, but 900b635e2 did the same. Nodes now ask for locks with HEAD, which the case's stand-in for S3 lacked, and they rightly kept the objects and warned. It holds once the stand-in answers HEAD. |
+| `fix-wrong-password-logs-on`, `fix-password-in-the-log` | No verdict, as the check's copy lacked the FIX engine's jars. | Both hold with them. |
+| `clock-step-stops-timers`, of f74c9c26, tried ahead of [the repeat](check-of-0.3.0-repeated.md) | A service's only copy was told at its start that a newer publisher had its ID. | The check's mistake, though it looked like a false fence. The client was of 900b635e2, which was never released, and read the tickets' new bit as part of a generation. It failed twice so, and holds with the nodes' own build. |
 
 ## The rest
 
