@@ -72,3 +72,16 @@ In the second run, Hellos had all but ended 3 s after the leader came, and probe
 So the nodes took 8 to 11 s to start and elect, against 5.5 s on a quiet host, and the sequencer worked off the backlog in cold code on a tenth of a core, for 7 to 8 s.
 
 On the same 14 cores with no loops, the landed build kept all 31 rules, in one run. Its leader came 3.9 s after the start, and every gateway was level 2.5 s later.
+
+## At the peak
+
+After this change, two of the audit's peak scenarios that had passed missed their 5 s by 0.1 and 0.2 s. So 900b635e2 and d72e93d69 took turns on a quiet machine of 32 cores, four times each.
+The outage paused the leader and a follower for 3 s, on tmpfs. Cells are in ms, and no run broke a promise.
+
+| | before | after |
+|---|---|---|
+| the peak on disk, p50 | 1.12, 0.99, 0.97, 0.93 | 0.98, 0.99, 0.89, 0.83 |
+| p99 | 4.1, 2.4, 2.5, 3.1 | 3.0, 3.0, 2.5, 2.2 |
+| the outage's longest wait | 3,449, 3,441, 3,466, 3,753 | 3,570, 3,388, 3,391, 3,441 |
+
+Neither is worse. These runs have no relay, no restart and cores to spare, so they do not clear the change for the audit's host.
