@@ -22,7 +22,7 @@ The waits have the signs of [slow-14](../docs/known-issues.md), but were not tra
 **`peak-three-nodes` and `peak-outages` had kept every rule on eb5a528e4.** One run of each cannot tell chance from a regression.
 
 **The notices were the rule's fault.** One reader was told twice running that it had fallen behind. Its record shows that the scenario had reopened it between the two, to renew its key, so each of two subscriptions was told once.
-The rule takes all of a reader's notices as one run, and should begin again at each opening.
+The rule took all of a reader's notices as one run. It now begins again at each opening, and holds on the same records.
 
 `peak-changing-keys` now takes ten minutes, as a node that is stopped waits for another's copy. Its rows were put on the disk, with `KESTREL_PEAK_ROWS`, which was decided before it ran. They took 47 GB, and the rest 43 GB of `/dev/shm`.
 

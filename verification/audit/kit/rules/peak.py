@@ -181,8 +181,10 @@ def stalled_reader_is_told(record: Record) -> int:
     stall = record.one("stalled reader")
     for name, result in record.one("readers").items():
         notices = [line for line in result["lines"] if line["event"] != "located"]
-        events = [notice["event"] for notice in notices]
-        demand("caught-up" not in events[::2] and "fell-behind" not in events[1::2], f"{name} was told {events}")
+        # A reader that is reopened is a new subscription, which has been told nothing.
+        for told in " ".join(line["event"] for line in result["lines"]).split("located"):
+            events = told.split()
+            demand("caught-up" not in events[::2] and "fell-behind" not in events[1::2], f"{name} was told {events}")
         if name == stall["name"]:
             later = [notice["event"] for notice in notices if notice["time_ms"] / 1000 > stall["from"]]
             demand("caught-up" in later, f"after its stall, {name} was told {later}")
