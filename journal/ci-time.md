@@ -116,6 +116,13 @@ Long classes also start first, which was not timed.
 The expected failure of slow-5 rested on 1 seed of 40. It now also asks for nine tenths in the replays' first second, where the log keeps 75% to 91%, and fails on 38.
 An S3 client's process that was killed left its folder behind, which the node now removes. `ChaosIT` left nothing when it passed; the record of a failed run now goes under `cli/target`.
 
+### Two tests that were wrong
+
+The first run of these settings on a quiet host failed two tests.
+
+- **The simulator's watchdog** called seeds 27 and 33 hung after 100 s by the wall clock. They run at the lowest priority, and alone each passes in 8 s. A run now hangs if its thread has computed for 100 s, or not at all for 100 s.
+- **`KeyChangesIT.switchListsAnOldKey...`** waited for a session in which its reader fetches a pass. A probe saw no such session in three runs of eight. It now waits until the reader has read a message and has no session.
+
 ## What is left
 
 1. Time the present settings on a quiet host. We expect about 20 minutes, from the tests' sum over 7 threads. Then try 8 and 9.

@@ -390,7 +390,10 @@ class KeyChangesIT {
             Path key = add(cluster, "auditor", "subscribe");
             cluster.run("key", "rotate", "start").succeeds();
             restart(cluster, 0, 1, 2);
-            readOnlySharedMemory(cluster, key);
+            cluster.pub("read\n", "--client=1").succeeds();
+            Run reader = cluster.run("sub", "--via=shm", "--from=start", "--key", key);
+            Run.until("it reads", () -> reader.stdout().contains("read"));
+            awaitSession(cluster, key, false);
 
             assertThat(cluster.run("key", "rotate", "switch").succeeds().stdout())
                     .contains("auditor");
@@ -534,15 +537,18 @@ class KeyChangesIT {
 
     private static void readOnlySharedMemory(ProcessCluster cluster, Path key) {
         Run _ = cluster.run("sub", "--via=shm", "--key", key);
+        awaitSession(cluster, key, true);
+        awaitSession(cluster, key, false);
+    }
+
+    private static void awaitSession(ProcessCluster cluster, Path key, boolean hasSession) {
         Operator operator = new Operator(ClusterFile.read(cluster.file), cluster.key());
-        for (boolean hasSession : List.of(true, false)) {
-            Run.until(
-                    "the session in which it fetches a pass comes and goes",
-                    () -> hasSession
-                            == operator.takeStock(Duration.ofSeconds(10)).outdatedClients().stream()
-                                    .anyMatch(client -> client.keyId()
-                                            == KeyFile.read(key).grant().keyId()));
-        }
+        Run.until(
+                "the session in which it fetches a pass " + (hasSession ? "comes" : "goes"),
+                () -> hasSession
+                        == operator.takeStock(Duration.ofSeconds(10)).outdatedClients().stream()
+                                .anyMatch(client -> client.keyId()
+                                        == KeyFile.read(key).grant().keyId()));
     }
 
     static void startAndSwitch(ProcessCluster cluster) {

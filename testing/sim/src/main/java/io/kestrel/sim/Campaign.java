@@ -1,6 +1,7 @@
 package io.kestrel.sim;
 
 import io.kestrel.sim.world.Violation;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -82,8 +83,8 @@ public final class Campaign {
                 .daemon()
                 .uncaughtExceptionHandler((_, failure) -> result.completeExceptionally(failure))
                 .start(() -> result.complete(Simulation.run(seed, trace)));
-        return result.orTimeout(HANG_SECONDS, TimeUnit.SECONDS)
-                .exceptionally(failure -> {
+        watch(thread, result, -1);
+        return result.exceptionally(failure -> {
                     StackTraceElement[] stack = thread.getStackTrace();
                     Violation violation = stack.length == 0 || !(failure instanceof TimeoutException)
                             ? new Violation(failure, "the run")
@@ -91,6 +92,21 @@ public final class Campaign {
                     return new Simulation.Result(seed, violation, 0, 0, Map.of());
                 })
                 .join();
+    }
+
+    /** A run hangs once its thread has computed for that long, or not at all for that long. Waiting for a core is neither. */
+    private static void watch(Thread thread, CompletableFuture<Simulation.Result> result, long earlierNs) {
+        CompletableFuture<?> _ = result.copy()
+                .orTimeout(HANG_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(_ -> {
+                    long usedNs = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+                    if (usedNs <= earlierNs || usedNs >= TimeUnit.SECONDS.toNanos(HANG_SECONDS)) {
+                        result.completeExceptionally(new TimeoutException());
+                    } else if (!result.isDone()) {
+                        watch(thread, result, usedNs);
+                    }
+                    return null;
+                });
     }
 
     private synchronized void add(Simulation.Result result, Consumer<Simulation.Result> listener) {
