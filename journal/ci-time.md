@@ -120,8 +120,9 @@ An S3 client's process that was killed left its folder behind, which the node no
 
 The first run of these settings on a quiet host failed two tests.
 
-- **The simulator's watchdog** called seeds 27 and 33 hung after 100 s by the wall clock. They run at the lowest priority, and alone each passes in 8 s. A run now hangs if its thread has computed for 100 s, or not at all for 100 s.
-- **`KeyChangesIT.switchListsAnOldKey...`** waited for a session in which its reader fetches a pass. A probe saw no such session in three runs of eight. It now waits until the reader has read a message and has no session.
+- **The simulator's watchdog** called seeds 27 and 33 hung after 100 s by the wall clock. They run at the lowest priority, and alone each passes in 8 s. A run now hangs if its thread has computed for 100 s, or not at all for 100 s, or is twice found asleep. An independent reader asked for the last.
+- **`KeyChangesIT.switchListsAnOldKey...`** waited for a session in which its reader fetches a pass. A probe saw no such session in three runs of eight. It now waits until the reader has read a message and has no session, and requires the listing that only shared memory gives.
+  The probe looked every 0.4 s, and why it saw none was not traced. An older test of the same class still has that wait.
 
 ## What is left
 

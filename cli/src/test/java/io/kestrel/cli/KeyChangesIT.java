@@ -395,8 +395,9 @@ class KeyChangesIT {
             Run.until("it reads", () -> reader.stdout().contains("read"));
             awaitSession(cluster, key, false);
 
+            // Only a reader that is found through shared memory has no known version.
             assertThat(cluster.run("key", "rotate", "switch").succeeds().stdout())
-                    .contains("auditor");
+                    .containsPattern("\\?.*auditor");
         }
     }
 

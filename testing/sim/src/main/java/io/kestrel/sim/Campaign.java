@@ -83,7 +83,7 @@ public final class Campaign {
                 .daemon()
                 .uncaughtExceptionHandler((_, failure) -> result.completeExceptionally(failure))
                 .start(() -> result.complete(Simulation.run(seed, trace)));
-        watch(thread, result, -1);
+        watch(thread, result, -1, 0);
         return result.exceptionally(failure -> {
                     StackTraceElement[] stack = thread.getStackTrace();
                     Violation violation = stack.length == 0 || !(failure instanceof TimeoutException)
@@ -94,16 +94,17 @@ public final class Campaign {
                 .join();
     }
 
-    /** A run hangs once its thread has computed for that long, or not at all for that long. Waiting for a core is neither. */
-    private static void watch(Thread thread, CompletableFuture<Simulation.Result> result, long earlierNs) {
+    /** A run hangs once its thread has computed for that long, or not at all for that long, or is twice found asleep. Waiting for a core is none of those. */
+    private static void watch(Thread thread, CompletableFuture<Simulation.Result> result, long earlierNs, int sleeps) {
         CompletableFuture<?> _ = result.copy()
                 .orTimeout(HANG_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(_ -> {
                     long usedNs = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
-                    if (usedNs <= earlierNs || usedNs >= TimeUnit.SECONDS.toNanos(HANG_SECONDS)) {
+                    int slept = sleeps + (thread.getState() == Thread.State.TIMED_WAITING ? 1 : 0);
+                    if (slept > 1 || usedNs <= earlierNs || usedNs >= TimeUnit.SECONDS.toNanos(HANG_SECONDS)) {
                         result.completeExceptionally(new TimeoutException());
                     } else if (!result.isDone()) {
-                        watch(thread, result, usedNs);
+                        watch(thread, result, usedNs, slept);
                     }
                     return null;
                 });
