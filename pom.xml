@@ -5,7 +5,7 @@
 
   <groupId>io.kestrel</groupId>
   <artifactId>kestrel</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A sequenced, replicated log for an exchange.</description>
 

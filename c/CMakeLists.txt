@@ -1,6 +1,6 @@
 # cmake -S c -B build && cmake --build build && cmake --install build
 cmake_minimum_required(VERSION 3.16)
-project(kestrel VERSION 0.3.0 LANGUAGES C)
+project(kestrel VERSION 0.4.0 LANGUAGES C)
 
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)

@@ -5,7 +5,7 @@
   docs/internals/wire.md has the rules for growth, and the numbers that are reserved.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire"
-                   id="19283" version="9" byteOrder="littleEndian">
+                   id="19283" version="10" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>

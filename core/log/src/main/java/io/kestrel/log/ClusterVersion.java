@@ -9,8 +9,11 @@ public final class ClusterVersion {
     /** The version of a log that states none. */
     public static final int FIRST = 7;
 
+    /** The version of release 0.4.0. Whatever is mandatory and new in that release is used only from this version. */
+    public static final int RELEASE_0_4 = 10;
+
     /** The newest that this build can follow. It equals the version in wire.xml. */
-    public static final int NEWEST = 9;
+    public static final int NEWEST = 10;
 
     private ClusterVersion() {}
 

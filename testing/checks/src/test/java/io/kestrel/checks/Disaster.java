@@ -16,7 +16,6 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.client.status.NodeState;
-import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.log.History;
@@ -152,7 +151,7 @@ final class Disaster {
                 1,
                 3,
                 settings(hasColdTier, Long.MAX_VALUE, SEGMENT_BYTES).toBuilder()
-                        .impairment(Impairment.foundingAt(ClusterVersion.NEWEST - 1))
+                        .impairment(Impairment.foundingAt(8))
                         .build());
     }
 
