@@ -553,3 +553,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-934: three notices of falling behind that no question's delay explained](wrong-934-early-notices.md)
 - [wrong-960: a copy published the output of a lost input](wrong-960-an-output-of-a-lost-input.md)
 - [wrong-982: a kept output took the number of an output on its way](wrong-982-a-kept-output-took-a-number-in-flight.md)
+- [loss-1003: held segments were deleted once the bucket's policy stopped showing locks](loss-1003-a-withdrawn-right-hid-a-hold.md)
+- [loss-1004: a node whose clock was ahead deleted a segment whose lock had not ended](loss-1004-a-fast-clock-ended-a-lock.md)

@@ -10,12 +10,17 @@ import io.kestrel.archive.cold.Index;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.apache.hc.client5.http.utils.DateUtils;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectLegalHoldResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ObjectLockLegalHoldStatus;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -32,8 +37,6 @@ final class BucketDeleter {
     private final S3Client client;
     private final String bucket;
     private final String prefix;
-
-    private volatile boolean seesLocks;
 
     BucketDeleter(S3Client client, String bucket, String prefix) {
         this.client = client;
@@ -109,45 +112,63 @@ final class BucketDeleter {
                             e)
                     : e;
         }
-        if (object.objectLockLegalHoldStatus() == ObjectLockLegalHoldStatus.ON) {
+        requireNotHeld(object.objectLockLegalHoldStatus());
+        requireEnded(object.objectLockRetainUntilDate(), object.sdkHttpResponse());
+        if (object.versionId() != null) {
+            // A description silently leaves out the locks that the caller may not see, and a policy may change at any
+            // time. So the only proof that this object has no lock is an answer about that very lock.
+            String key = prefix + name;
+            askForLock(() -> client.getObjectLegalHold(
+                            request -> request.bucket(bucket).key(key)))
+                    .map(GetObjectLegalHoldResponse::legalHold)
+                    .ifPresent(hold -> requireNotHeld(hold.status()));
+            askForLock(() -> client.getObjectRetention(
+                            request -> request.bucket(bucket).key(key)))
+                    .filter(answer -> answer.retention() != null)
+                    .ifPresent(answer -> requireEnded(answer.retention().retainUntilDate(), answer.sdkHttpResponse()));
+        }
+    }
+
+    private static void requireNotHeld(ObjectLockLegalHoldStatus hold) {
+        if (hold == ObjectLockLegalHoldStatus.ON) {
             throw SdkClientException.create("it is under a legal hold");
         }
-        Instant lockedUntil = object.objectLockRetainUntilDate();
-        if (lockedUntil != null && lockedUntil.isAfter(Instant.now())) {
+    }
+
+    /**
+     * A lock ends by the store's clock, which dates every answer. This host's clock may be wrong by any amount.
+     *
+     * @param lockedUntil null if the answer names no lock
+     */
+    static void requireEnded(Instant lockedUntil, SdkHttpResponse answer) {
+        if (lockedUntil == null) {
+            return;
+        }
+        Instant storesTime = answer.firstMatchingHeader("Date")
+                .map(DateUtils::parseStandardDate)
+                .orElseThrow(() -> SdkClientException.create(
+                        "its lock ends at " + lockedUntil + ", and the store does not say what time it is"));
+        if (lockedUntil.isAfter(storesTime)) {
             throw SdkClientException.create("it is locked until " + lockedUntil);
         }
-        if (object.versionId() != null && !object.versionId().equals("null") && !maySeeLocks(name)) {
-            throw SdkClientException.create(
-                    "the bucket keeps versions, and does not say whether this one is locked; allow the nodes"
-                            + " s3:GetObjectLegalHold and s3:GetObjectRetention");
-        }
     }
 
-    /** An answer silently leaves out the locks that the caller may not see, so the right to see them is tried until it is found. */
-    private boolean maySeeLocks(String name) {
-        String key = prefix + name;
-        seesLocks = seesLocks
-                || (isAllowed(() -> client.getObjectLegalHold(
-                                request -> request.bucket(bucket).key(key)))
-                        && isAllowed(() -> client.getObjectRetention(
-                                request -> request.bucket(bucket).key(key))));
-        return seesLocks;
-    }
-
-    /** Only a few answers say that the object, the bucket or the server has no locks. An expired token's 400 does not. */
-    private static boolean isAllowed(Runnable request) {
+    /** Empty if the object, the bucket or the server has no such lock. Only a few errors say that; an expired token's 400 does not. */
+    private static <T> Optional<T> askForLock(Supplier<T> request) {
         try {
-            request.run();
-            return true;
+            return Optional.of(request.get());
         } catch (S3Exception e) {
             if (e.statusCode() == FORBIDDEN) {
-                return false;
+                throw SdkClientException.create(
+                        "the bucket keeps versions, and does not say whether this one is locked; allow the nodes"
+                                + " s3:GetObjectLegalHold and s3:GetObjectRetention",
+                        e);
             }
             if (NO_LOCKS_STATUSES.contains(e.statusCode())
                     || NO_LOCKS_CODES
                             .matcher(String.valueOf(e.awsErrorDetails().errorCode()))
                             .matches()) {
-                return true;
+                return Optional.empty();
             }
             throw e;
         }

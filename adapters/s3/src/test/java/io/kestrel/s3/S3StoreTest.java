@@ -2,6 +2,7 @@ package io.kestrel.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -15,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.http.SdkHttpResponse;
 
 /** The S3 client, against a small server that lists in any order, keeps versions, and locks objects. */
 class S3StoreTest {
@@ -61,6 +64,8 @@ class S3StoreTest {
 
     private volatile Comparator<String> order = Comparator.naturalOrder();
     private volatile boolean showsLocks = true;
+    private volatile boolean describesLocks = true;
+    private volatile String version = "1";
     private volatile int keysPerPage = 3;
     private volatile StartAfter startAfter = StartAfter.IGNORED;
     private volatile Duration latency = Duration.ZERO;
@@ -136,6 +141,54 @@ class S3StoreTest {
 
         assertThatThrownBy(() -> store.delete(INDEX)).hasMessageContaining("s3:GetObjectLegalHold");
         assertThat(objects).containsKey(INDEX);
+    }
+
+    @Test
+    void heldSegmentStaysOnceTheRightToSeeLocksHasBeenWithdrawn() {
+        store.deleteInOrder(addSegments(0, 2, SEGMENT_BYTES));
+        objects.put(INDEX, Map.of(HOLD, "ON"));
+        showsLocks = false;
+
+        assertThatThrownBy(() -> store.delete(INDEX)).hasMessageContaining("s3:GetObjectLegalHold");
+        assertThat(objects).containsKey(INDEX);
+    }
+
+    @Test
+    void heldSegmentStaysIfTheRightToSeeLocksReturnsJustAfterItWasDescribed() {
+        objects.put(INDEX, Map.of(HOLD, "ON"));
+        describesLocks = false;
+        assertThatThrownBy(() -> store.delete(INDEX)).hasMessageContaining("legal hold");
+
+        objects.put(INDEX, Map.of(RETAINED, "2999-01-01T00:00:00Z"));
+        assertThatThrownBy(() -> store.delete(INDEX)).hasMessageContaining("locked until 2999");
+        assertThat(objects).containsKey(INDEX);
+    }
+
+    @Test
+    void objectFromBeforeTheBucketKeptVersionsMayBeLockedToo() {
+        objects.put(INDEX, Map.of(HOLD, "ON"));
+        version = "null";
+        showsLocks = false;
+
+        assertThatThrownBy(() -> store.delete(INDEX)).hasMessageContaining("s3:GetObjectLegalHold");
+        assertThat(objects).containsKey(INDEX);
+    }
+
+    @Test
+    void lockEndsByTheStoresClockAndNotByTheNodes() {
+        Instant past = Instant.parse("2001-01-01T00:00:00Z");
+        Instant future = Instant.parse("2999-01-01T00:00:00Z");
+
+        assertThatThrownBy(() -> BucketDeleter.requireEnded(past, answerDated("Sun, 31 Dec 2000 23:59:59 GMT")))
+                .hasMessageContaining("locked until 2001");
+        assertThatCode(() -> BucketDeleter.requireEnded(future, answerDated("Tue, 01 Jan 2999 00:00:01 GMT")))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> BucketDeleter.requireEnded(past, answerDated("yesterday")))
+                .hasMessageContaining("does not say what time it is");
+    }
+
+    private static SdkHttpResponse answerDated(String date) {
+        return SdkHttpResponse.builder().putHeader("Date", date).build();
     }
 
     @Test
@@ -325,12 +378,17 @@ class S3StoreTest {
         call.getRequestBody().readAllBytes();
         requests.incrementAndGet();
         LockSupport.parkNanos(latency.toNanos());
+        Map<String, String> locks = objects.getOrDefault(name, Map.of());
         if (query.containsKey("start-after") && startAfter == StartAfter.REFUSED) {
             reply(call, 501, "<Error><Code>NotImplemented</Code></Error>");
         } else if (call.getRequestMethod().equals("DELETE") && name.equals(undeletable)) {
             reply(call, 403, "<Error><Code>AccessDenied</Code></Error>");
         } else if (query.containsKey("list-type")) {
             reply(call, 200, page(query));
+        } else if (query.containsKey("legal-hold") && showsLocks && locks.containsKey(HOLD)) {
+            reply(call, 200, "<LegalHold><Status>" + locks.get(HOLD) + "</Status></LegalHold>");
+        } else if (query.containsKey("retention") && showsLocks && locks.containsKey(RETAINED)) {
+            reply(call, 200, "<Retention><RetainUntilDate>" + locks.get(RETAINED) + "</RetainUntilDate></Retention>");
         } else if (query.containsKey("legal-hold") || query.containsKey("retention")) {
             reply(
                     call,
@@ -347,10 +405,10 @@ class S3StoreTest {
         } else if (name.equals(unreadable)) {
             reply(call, 403, "<Error><Code>AccessDenied</Code></Error>");
         } else if (objects.containsKey(name)) {
-            if (showsLocks) {
-                objects.get(name).forEach(call.getResponseHeaders()::add);
+            if (showsLocks && describesLocks) {
+                locks.forEach(call.getResponseHeaders()::add);
             }
-            call.getResponseHeaders().add("x-amz-version-id", "1");
+            call.getResponseHeaders().add("x-amz-version-id", version);
             reply(call, 206, "x");
         } else {
             reply(call, 404, "<Error><Code>NoSuchKey</Code></Error>");
