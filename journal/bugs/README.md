@@ -555,3 +555,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-982: a kept output took the number of an output on its way](wrong-982-a-kept-output-took-a-number-in-flight.md)
 - [loss-1003: held segments were deleted once the bucket's policy stopped showing locks](loss-1003-a-withdrawn-right-hid-a-hold.md)
 - [loss-1004: a node whose clock was ahead deleted a segment whose lock had not ended](loss-1004-a-fast-clock-ended-a-lock.md)
+- [wrong-1017: a member that another thread closed skipped an event](wrong-1017-a-closed-member-skipped-an-event.md)
+- [hang-1063: one handler's exception silenced its group](hang-1063-one-handler-silenced-its-group.md)

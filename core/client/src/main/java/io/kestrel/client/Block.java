@@ -7,6 +7,7 @@ import io.kestrel.log.From;
 import io.kestrel.log.History;
 import io.kestrel.log.Invariant;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
@@ -67,7 +68,7 @@ public final class Block {
     /** Its bytes, from the buffer's position to its limit. */
     public ByteBuffer bytes() {
         view = view == null ? ByteBuffer.wrap(run.byteArray()).asReadOnlyBuffer() : view;
-        return view.limit(index() + length()).position(index());
+        return view.order(ByteOrder.BIG_ENDIAN).limit(index() + length()).position(index());
     }
 
     /** Adds its bytes to a checksum, without the copy that a read-only buffer would cost. */

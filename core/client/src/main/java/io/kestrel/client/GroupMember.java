@@ -84,6 +84,13 @@ public final class GroupMember implements AutoCloseable {
         }
     }
 
+    /** A handler in another language can throw a checked exception too. */
+    static RuntimeException asFailure(Throwable thrown) {
+        return thrown instanceof RuntimeException e
+                ? e
+                : new KestrelException("The handler threw " + thrown + ".", thrown);
+    }
+
     /** Whether its starting place has been found. Any thread may ask. */
     public boolean isLocated() {
         return position() != UNPLACED;

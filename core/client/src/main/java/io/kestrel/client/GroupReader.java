@@ -171,6 +171,7 @@ final class GroupReader implements Subscriber.Handler {
         int work = 1;
         seenTick = tick.nanoTime();
         hasTicked = false;
+        turns.useSlots(slots);
         try {
             work = subscriber.poll(this);
             if (work == 0) {
@@ -268,15 +269,9 @@ final class GroupReader implements Subscriber.Handler {
             GroupMember.Handler handler = handlers[slot];
             if (handler != null) {
                 Mark.set(marks, slot * Mark.WORDS, end, batch, checksum);
-                turns.begin(marks, slot * Mark.WORDS);
-                try {
-                    handler.onMessage(message);
-                } catch (RuntimeException | Error e) {
-                    endFailedTurn(slots.members[slot], e);
-                }
-                turns.end();
-                if (hasFlagged || tick.nanoTime() != seenTick) {
-                    endTurn(slots.members[slot]);
+                Throwable thrown = turns.call(slot, handler, GroupMember.Handler::onMessage, message);
+                if (thrown != null || hasFlagged || tick.nanoTime() != seenTick) {
+                    endTurn(slots.members[slot], thrown);
                 }
             }
         }
@@ -313,13 +308,9 @@ final class GroupReader implements Subscriber.Handler {
                 member.mark.set(block.lastEntry);
             }
             member.position = block.nextPosition();
-            turns.begin(member);
-            try {
-                member.blockHandler.onBlock(block);
-            } catch (RuntimeException | Error e) {
-                endFailedTurn(member, e);
-            }
-            endTurn(member);
+            endTurn(
+                    member,
+                    turns.call(member, (handler, given) -> ((GroupMember.BlockHandler) handler).onBlock(given), block));
         }
     }
 
@@ -401,32 +392,25 @@ final class GroupReader implements Subscriber.Handler {
     /** For all but messages and blocks, whose calls must not allocate. */
     private void call(GroupMember member, Consumer<GroupMember.Handler> action) {
         if (isServed(member)) {
-            turns.begin(member);
-            try {
-                action.accept(member.handler);
-            } catch (RuntimeException | Error e) {
-                endFailedTurn(member, e);
-            }
-            endTurn(member);
+            endTurn(member, turns.call(member, (handler, given) -> given.accept(handler), action));
         }
     }
 
-    /** Any call of a handler may have closed that member, or let another thread take it over. */
+    /**
+     * Any call of a handler may have closed that member, or let another thread take it over. One that is found closed leaves here and
+     * now, so that once anything has been withheld from it, nothing later can reach it.
+     */
     private boolean isServed(GroupMember member) {
-        return member != null && member.reader == this && !member.isClosed;
+        if (member != null && member.reader == this && member.isClosed) {
+            leave(member, null);
+        }
+        return member != null && member.reader == this;
     }
 
-    private void endFailedTurn(GroupMember member, Throwable thrown) {
-        turns.end();
-        leave(
-                member,
-                thrown instanceof RuntimeException e
-                        ? e
-                        : new KestrelException("The handler threw " + thrown + ".", thrown));
-    }
-
-    private void endTurn(GroupMember member) {
-        turns.end();
+    private void endTurn(GroupMember member, Throwable thrown) {
+        if (thrown != null) {
+            leave(member, GroupMember.asFailure(thrown));
+        }
         if (checkTick() && isServed(member)) {
             slowMembers.onTick(member, passed, slots.count + waiting.size() > 1);
         }

@@ -65,7 +65,7 @@ public final class SubscriberGroup implements AutoCloseable {
     private record Move(long streamId, History history, long stride, boolean isLive, GroupMember aside)
             implements Start {}
 
-    final Turns turns = new Turns();
+    final Turns turns;
 
     private final Host host;
     private final Network network;
@@ -93,7 +93,7 @@ public final class SubscriberGroup implements AutoCloseable {
 
     /** The options' filter is not used, as each member has its own. */
     public SubscriberGroup(Host host, Network network, Cluster cluster, Key key, Subscriber.Options options) {
-        this(host, network, cluster, key, options, 0, null);
+        this(host, network, cluster, key, options, 0, new Turns(() -> {}), null);
     }
 
     /** @param elsewhere takes the members that need another reader; null to keep them in this group */
@@ -104,6 +104,7 @@ public final class SubscriberGroup implements AutoCloseable {
             Key key,
             Subscriber.Options options,
             long trustedRelay,
+            Turns turns,
             Consumer<GroupMember> elsewhere) {
         this.host = host;
         this.network = network;
@@ -111,6 +112,7 @@ public final class SubscriberGroup implements AutoCloseable {
         this.key = key;
         this.options = options;
         this.trustedRelay = trustedRelay;
+        this.turns = turns;
         this.elsewhere = elsewhere == null ? this::accept : elsewhere;
         this.harmfulLagNs = harmfulLagNs(cluster);
         this.tick = host.ticks().get();
@@ -190,11 +192,11 @@ public final class SubscriberGroup implements AutoCloseable {
         return member;
     }
 
-    /** For another thread, {@linkplain Turns#runDuring during} that turn: sets its member aside here, and sends all the others elsewhere. */
-    void evacuate(long turn) {
+    /** For another thread, {@linkplain Turns#runDuring during} a call: sets that member aside here, and sends all the others elsewhere. */
+    void evacuate(GroupMember callee) {
         for (GroupReader reader : readers) {
             for (GroupMember member : reader.members()) {
-                if (member.mark.turn() == turn) {
+                if (member == callee) {
                     member.isAside = true;
                     reader.isAside = true;
                     reader.sinceNs = host.clock().nanoTime();
@@ -231,7 +233,6 @@ public final class SubscriberGroup implements AutoCloseable {
 
     private void takeArrivals() {
         for (GroupMember member; (member = arrivals.poll()) != null; ) {
-            Mark.setTurn(member.mark.words(), member.mark.at(), Turns.NONE);
             unstarted.computeIfAbsent(startOf(member), _ -> new ArrayList<>()).add(member);
         }
     }
@@ -423,11 +424,10 @@ public final class SubscriberGroup implements AutoCloseable {
         int count = failed.size();
         for (GroupMember member; !isClosed && (member = failed.poll()) != null; ) {
             member.close();
-            turns.begin(member);
-            try {
-                member.handler.onFailure(member.failure);
-            } finally {
-                turns.end();
+            switch (turns.call(member, GroupMember.Handler::onFailure, member.failure)) {
+                case null -> {}
+                case Error e -> throw e;
+                case Throwable e -> throw GroupMember.asFailure(e);
             }
         }
         return count;

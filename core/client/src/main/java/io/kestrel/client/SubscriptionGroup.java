@@ -46,7 +46,15 @@ public final class SubscriptionGroup implements AutoCloseable {
 
     SubscriptionGroup(Host host, Cluster cluster, Key key, Subscriber.Options options, long trustedRelay) {
         this.host = host;
-        this.groups = network -> new SubscriberGroup(host, network, cluster, key, options, trustedRelay, this::place);
+        this.groups = network -> new SubscriberGroup(
+                host,
+                network,
+                cluster,
+                key,
+                options,
+                trustedRelay,
+                new Turns(SubscriptionGroup::clearInterrupt),
+                this::place);
         synchronized (this) {
             this.main = startShift();
         }
@@ -120,15 +128,20 @@ public final class SubscriptionGroup implements AutoCloseable {
                     if (group.poll() == 0) {
                         network.await(group.patienceNs());
                     }
-                } catch (RuntimeException e) {
+                } catch (Throwable e) {
                     Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
                 }
-                // A handler's interrupt is its own, and would keep the thread from sleeping.
-                boolean _ = Thread.interrupted();
+                // An interrupt that came between two calls would keep the thread from sleeping.
+                clearInterrupt();
             }
         } finally {
             shifts.remove(shift);
         }
+    }
+
+    /** A handler's interrupt is its own, and would end its neighbour's next blocking call. */
+    private static void clearInterrupt() {
+        boolean _ = Thread.interrupted();
     }
 
     /** A new shift is given its work under the lock. */
@@ -152,11 +165,11 @@ public final class SubscriptionGroup implements AutoCloseable {
     private synchronized void takeOver(long turn) {
         SubscriberGroup blocked = main.group;
         // Closing a shared arena is a handshake with every thread: the JVM's counterpart of membarrier(2).
-        blocked.turns.runDuring(turn, () -> Arena.ofShared().close(), () -> {
+        blocked.turns.runDuring(turn, () -> Arena.ofShared().close(), callee -> {
             Shift spare = tryStartShift();
             if (spare != null) {
                 main = spare;
-                blocked.evacuate(turn);
+                blocked.evacuate(callee);
             }
         });
     }
