@@ -197,8 +197,9 @@ class ServiceIT {
                 assertThat(next(answers)).isEqualTo("2");
                 Set<String> seen = new HashSet<>();
                 Run.until("ten uploads", () -> seen.addAll(bucket.list()) && seen.size() >= 10);
+                Run.until("one is pruned", () -> !bucket.list().containsAll(seen));
             }
-            assertThat(bucket.list()).hasSizeBetween(3, 4);
+            assertThat(bucket.list()).hasSizeGreaterThanOrEqualTo(3);
             String newer = bucket.list().getLast().replaceFirst("-0", "-1");
             bucket.upload(newer, Files.write(cluster.folder.resolve("damaged"), new byte[200]));
 

@@ -29,9 +29,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +110,34 @@ class ServiceRestoreIT {
             assertThat(snapshots().toFile().list())
                     .filteredOn(name -> name.endsWith(".lost"))
                     .hasSize(3);
+        }
+    }
+
+    @Test
+    void serviceGoesOnFromItsOwnFolderAfterARestoreAndTheNextBackupHoldsASnapshotThatCounts() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            ServiceRunner.Builder service = builder(cluster);
+            long backedUp;
+            try (ServiceRunner _ = service.start(Appending::new)) {
+                awaitSnapshotAfter(cluster.publish(TRADER, "a\n"));
+                cluster.run("backup", "--to", folder.resolve("first")).succeeds();
+                backedUp = cluster.publish(TRADER, "v\n");
+                List.of("w", "x", "y", "z").forEach(lost -> awaitSnapshotAfter(cluster.publish(TRADER, lost + "\n")));
+            }
+            restore(cluster, "first");
+            Path second = folder.resolve("second");
+            cluster.run("backup", "--to", second, "--snapshots", snapshots()).succeeds();
+            cluster.run("backup", "--to", second).succeeds();
+            cluster.run("verify", "--backup", second).succeeds();
+
+            File[] copies = second.resolve("snapshots").toFile().listFiles((_, name) -> name.endsWith(".snapshot"));
+            assertThat(copies).hasSize(1);
+            try (ServiceRunner runner = service.start(Appending::new)) {
+                assertThat(runner.startPosition()).isPositive().isLessThanOrEqualTo(backedUp);
+                assertThat(copies[0].getName()).contains("0" + runner.startPosition() + "-");
+            }
+            Files.delete(copies[0].toPath());
+            cluster.run("verify", "--backup", second).failsWith(1, copies[0] + " is missing");
         }
     }
 
@@ -192,17 +223,20 @@ class ServiceRestoreIT {
         }
     }
 
-    /** Sends x, y and z, whose snapshots replace every earlier one. */
-    private void leaveOnlyLaterSnapshots(ServiceRunner.Builder service, ProcessCluster inputs) {
+    /** Sends x, y and z, and deletes every snapshot but theirs, as on a host that joined after the backup. */
+    private void leaveOnlyLaterSnapshots(ServiceRunner.Builder service, ProcessCluster inputs) throws IOException {
         try (ServiceRunner _ = service.start(Appending::new)) {
-            long first = -1;
-            for (String letter : List.of("x", "y", "z")) {
-                long input = inputs.publish(TRADER, letter + "\n");
-                first = first < 0 ? input : first;
-                awaitSnapshotAfter(input);
+            List.of("x", "y", "z").forEach(letter -> awaitSnapshotAfter(inputs.publish(TRADER, letter + "\n")));
+        }
+        Set<String> newest = positions()
+                .sorted(Comparator.reverseOrder())
+                .limit(3)
+                .map(position -> "%019d".formatted(position))
+                .collect(Collectors.toSet());
+        for (File file : snapshots().toFile().listFiles((_, name) -> name.contains(".snapshot"))) {
+            if (!newest.contains(file.getName().split("-", -1)[2])) {
+                Files.delete(file.toPath());
             }
-            long later = first;
-            Run.until("the earlier ones are gone", () -> positions().allMatch(position -> position > later));
         }
     }
 

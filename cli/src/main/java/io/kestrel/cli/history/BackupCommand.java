@@ -13,7 +13,6 @@ import io.kestrel.server.audit.Finding;
 import io.kestrel.server.backup.Backup;
 import io.kestrel.server.backup.BackupStore;
 import io.kestrel.server.backup.Manifest;
-import io.kestrel.service.SnapshotBackup;
 import io.kestrel.transport.Host;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -73,8 +72,9 @@ public final class BackupCommand implements Runnable {
     @Option(
             names = "--snapshots",
             paramLabel = "DIR",
-            description = "A folder of services' snapshots. The newest are first copied to the backup's folder"
-                    + " `snapshots`, from which a service restarts after a restore. May be repeated.")
+            description =
+                    "A folder of services' snapshots. The newest that the backup can continue are copied to its folder"
+                            + " `snapshots`, from which a service restarts after a restore. May be repeated.")
     List<Path> snapshots = List.of();
 
     @Option(
@@ -125,13 +125,13 @@ public final class BackupCommand implements Runnable {
             // end.
             Object place = place();
             List<String> _ = target.list(1);
-            snapshots.forEach(folder -> SnapshotBackup.copyNewest(folder, to.resolve("snapshots")));
             Backup backup = new Backup(
-                    () -> Hosts.of(cluster),
-                    client.key(),
-                    new BackupStore(target, cluster, host.memory()),
-                    coldTier,
-                    timeout.toNanos());
+                            () -> Hosts.of(cluster),
+                            client.key(),
+                            new BackupStore(target, cluster, host.memory()),
+                            coldTier,
+                            timeout.toNanos())
+                    .copyingSnapshots((cut, start) -> new BackedUpSnapshots(to).copyFrom(snapshots, cut, start));
             Backup.Result result = backup.run(
                     from == null ? OptionalLong.empty() : OptionalLong.of(from),
                     this::inParallel,

@@ -119,7 +119,10 @@ public final class VerifyCommand implements Runnable {
 
     private Audit.Result verifyBackup(Audit.Progress progress) {
         try (Store store = ColdStores.openFolder(options.cluster(), backup)) {
-            return new BackupStore(store, options.cluster(), new HostMemory(backup)).verify(from, kept, progress);
+            BackupStore copy = new BackupStore(store, options.cluster(), new HostMemory(backup));
+            Audit.Result result = copy.verify(from, kept, progress);
+            new BackedUpSnapshots(backup).verify(copy.requireFinished());
+            return result;
         }
     }
 

@@ -66,10 +66,15 @@ public final class Termination {
         return REQUESTED;
     }
 
+    /** A command whose output could not be written has failed, unless the reader of its pipe simply left. */
     public static void exit(int code) {
-        System.out.flush();
-        EXIT_CODE.complete(code);
-        System.exit(code);
+        boolean isOutputLost = System.out.checkError() && code == 0 && !new Stdout().checkAbandoned();
+        if (isOutputLost) {
+            Errors.say("Cannot write the output, though the command has done its work; redirect it elsewhere.");
+        }
+        int outcome = isOutputLost ? Errors.FAILURE : code;
+        EXIT_CODE.complete(outcome);
+        System.exit(outcome);
     }
 
     private static void awaitExitCode() {

@@ -58,7 +58,14 @@ public final class ServiceCopy implements Worker, AutoCloseable {
      * @param client the service's client ID, which nothing else may use in either cluster
      * @param firstPosition where the service's first input is
      */
-    public record Setup(Access inputs, Access outputs, int client, long firstPosition, Path snapshots) {}
+    public record Setup(Access inputs, Access outputs, int client, long firstPosition, Path snapshots) {
+        /** How long both clusters keep a message. */
+        long retentionNs() {
+            return Math.min(
+                    inputs.cluster.settings().retentionNs(),
+                    outputs.cluster.settings().retentionNs());
+        }
+    }
 
     private final Setup setup;
     private final int version;
@@ -96,6 +103,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
 
     private long snapshotGapNs = Long.MAX_VALUE;
     private long snapshotNs;
+    private SnapshotRetention retention;
     /** A saved state that waits for its outputs to be matched, or null. No input is handled meanwhile. */
     private Path draft;
 
@@ -155,6 +163,11 @@ public final class ServiceCopy implements Worker, AutoCloseable {
 
     /** Before the first poll. The copy stands still while it saves, so ask this of one that nobody waits for. */
     public void snapshotEvery(Duration gap) {
+        snapshotEvery(gap, new SnapshotRetention(setup.retentionNs()));
+    }
+
+    void snapshotEvery(Duration gap, SnapshotRetention kept) {
+        retention = kept;
         snapshotGapNs = TimeUnit.NANOSECONDS.convert(gap);
         snapshotNs = setup.inputs.host.clock().nanoTime();
     }
@@ -358,6 +371,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
                 Path whole = draft;
                 draft = null;
                 snapshots.complete(whole, mark);
+                snapshots.prune(mark, retention);
                 snapshotNs = setup.inputs.host.clock().nanoTime();
             }
         } catch (IOException e) {

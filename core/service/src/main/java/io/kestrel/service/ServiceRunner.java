@@ -38,6 +38,7 @@ import org.agrona.CloseHelper;
 public final class ServiceRunner implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ServiceRunner.class.getName());
     private static final Duration FETCH_PATIENCE = Duration.ofSeconds(10);
+    private static final long MIN_EXPIRY_CHECK_GAP_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** The choices for a {@link ServiceRunner}. */
     public static final class Builder {
@@ -155,6 +156,8 @@ public final class ServiceRunner implements AutoCloseable {
     private final Duration snapshotGap;
     private final long acceptedHistoryStart;
     private final SnapshotAge snapshotAge;
+    private final SnapshotRetention retention;
+    private final StartCheck check;
     private final Optional<SnapshotMirror> mirror;
     private final ServiceCopy copy;
     private final long startPosition;
@@ -176,10 +179,12 @@ public final class ServiceRunner implements AutoCloseable {
         int version = service.version();
         SnapshotFolder folder = new SnapshotFolder(setup.snapshots(), setup.client());
         this.snapshotAge = new SnapshotAge(setup, folder, version, alerts);
-        StartCheck check = new StartCheck(setup, alerts);
+        this.retention = new SnapshotRetention(setup.retentionNs());
+        this.check = new StartCheck(setup, alerts);
         this.mirror = Optional.ofNullable(builder.store)
-                .map(store -> new SnapshotMirror(folder, store, setup.client(), version, check::isLost, alerts));
-        this.copy = openCopy(folder, check);
+                .map(store ->
+                        new SnapshotMirror(folder, store, setup.client(), version, retention, check::isLost, alerts));
+        this.copy = openCopy(folder);
         this.startPosition = copy.position();
         opened.push(copy);
         copy.handOutputsTo(builder.earlyHandler);
@@ -219,7 +224,7 @@ public final class ServiceRunner implements AutoCloseable {
     }
 
     /** Goes back a snapshot at a time, until it has one that no loss has cut off. */
-    private ServiceCopy openCopy(SnapshotFolder folder, StartCheck check) {
+    private ServiceCopy openCopy(SnapshotFolder folder) {
         for (; ; service = services.get()) {
             fetchSnapshot();
             ServiceCopy loaded = newCopy(service);
@@ -273,6 +278,10 @@ public final class ServiceRunner implements AutoCloseable {
             startSnapshots();
             long uploadGapNs = Math.ceilDiv(TimeUnit.NANOSECONDS.convert(snapshotGap), 2);
             mirror.ifPresent(shared -> repeat("snapshot-upload", uploadGapNs, shared::upload));
+            repeat(
+                    "snapshot-expiry",
+                    Math.max(uploadGapNs, MIN_EXPIRY_CHECK_GAP_NS),
+                    () -> retention.onInputsStart(check.inputsStartFrom(retention.inputsStart())));
         }
         repeat(
                 "snapshot-age",
@@ -339,7 +348,7 @@ public final class ServiceRunner implements AutoCloseable {
             throw new IllegalArgumentException("The supplier must return a new service each time.");
         }
         ServiceCopy saver = newCopy(second);
-        saver.snapshotEvery(snapshotGap);
+        saver.snapshotEvery(snapshotGap, retention);
         opened.push(new SnapshotThread(
                 saver,
                 failure -> alerts.accept("Service " + setup.client() + " takes no more snapshots here (" + failure

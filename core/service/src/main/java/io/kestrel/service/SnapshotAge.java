@@ -29,9 +29,7 @@ final class SnapshotAge {
         this.folder = folder;
         this.version = version;
         this.alerts = alerts;
-        this.retentionNs = Math.min(
-                setup.inputs().cluster().settings().retentionNs(),
-                setup.outputs().cluster().settings().retentionNs());
+        this.retentionNs = setup.retentionNs();
     }
 
     long checkGapNs() {

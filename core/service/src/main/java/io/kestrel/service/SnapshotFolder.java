@@ -23,11 +23,15 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -38,7 +42,6 @@ import java.util.zip.CRC32C;
 final class SnapshotFolder {
     private static final int MAGIC = 0x4B53_4E31;
     private static final int MARK_BYTES = 3 * Integer.BYTES + 6 * Long.BYTES;
-    static final int KEPT_OF_EACH_VERSION = 3;
     private static final String BOOKMARK = ".bookmark";
     private static final int MAX_LISTINGS = 5;
     private static final int BUFFER_BYTES = 64 << 10;
@@ -104,7 +107,7 @@ final class SnapshotFolder {
         return draft;
     }
 
-    /** Makes a snapshot of the draft, and deletes the oldest of the same version. The draft is gone afterwards, even if this fails. */
+    /** Makes a snapshot of the draft. The draft is gone afterwards, even if this fails. */
     void complete(Path draft, Mark mark) throws IOException {
         try {
             ByteBuffer bytes =
@@ -116,7 +119,6 @@ final class SnapshotFolder {
                 file.write(ByteBuffer.allocate(Integer.BYTES).putInt(0, checksum(file, file.size())), file.size());
             }
             install(draft, mark);
-            prune(mark.version);
         } finally {
             Files.deleteIfExists(draft);
         }
@@ -140,7 +142,7 @@ final class SnapshotFolder {
         }
     }
 
-    /** Empty if that snapshot came without one, as from a store, a backup or a copy of 0.2.0. */
+    /** Empty if that snapshot came without one, as from a store or a copy of 0.2.0. */
     Optional<Bookmark> bookmarkOf(Mark mark) throws IOException {
         try {
             return Optional.of(Bookmark.parse(Files.readString(bookmarkFileOf(mark))));
@@ -171,20 +173,22 @@ final class SnapshotFolder {
     }
 
     /**
-     * Copies the snapshot that this version would load, and returns the copy. A sound one of the same inputs is kept
-     * instead, as its place in the outputs' stream is the earlier.
+     * Copies the newest sound snapshot that passes the test, with its bookmark. If the other folder has such a one of the same inputs, that
+     * stays instead, as its place in the outputs' stream is the earlier.
      */
-    Optional<Path> copyNewestTo(SnapshotFolder other, int version) throws IOException {
-        Optional<Opened> newest = openNewest(version, true, _ -> {});
+    Optional<Mark> copyNewestTo(SnapshotFolder other, Predicate<Mark> test, Consumer<String> alerts)
+            throws IOException {
+        Optional<Opened> newest = openNewest(test, true, alerts);
         if (newest.isEmpty()) {
             return Optional.empty();
         }
         Mark mark = newest.get().snapshot.mark;
         Path copy = other.fileOf(mark);
         try (FileChannel file = newest.get().file) {
-            if (Files.notExists(copy) || other.verify(copy).isEmpty()) {
+            if (Files.notExists(copy) || other.verify(copy).filter(test).isEmpty()) {
                 Path draft = other.newDraft();
                 try (OutputStream out = Files.newOutputStream(draft)) {
+                    other.saveBookmark(mark, soundBookmarkOf(mark));
                     new FilePrefixStream(file, file.size()).transferTo(out);
                     other.install(draft, mark);
                 } finally {
@@ -192,7 +196,16 @@ final class SnapshotFolder {
                 }
             }
         }
-        return Optional.of(copy);
+        return Optional.of(mark);
+    }
+
+    /** A service starts without a bookmark that it cannot read, so that does not fail a backup either. */
+    private Optional<Bookmark> soundBookmarkOf(Mark mark) {
+        try {
+            return bookmarkOf(mark);
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     /** Renames the newest snapshot so that no copy loads or prunes it, unless another copy has just done so. */
@@ -209,7 +222,7 @@ final class SnapshotFolder {
 
     /** Loads the newest sound snapshot that this version can read, if there is one. Each damaged or unreadable one that is passed over is reported. */
     Optional<Mark> loadNewest(InputDispatcher state, int version, Consumer<String> alerts) throws IOException {
-        Optional<Opened> newest = openNewest(version, true, alerts);
+        Optional<Opened> newest = openNewest(mark -> mark.version <= version, true, alerts);
         if (newest.isPresent()) {
             try (FileChannel file = newest.get().file) {
                 InputStream saved = new FilePrefixStream(file, file.size() - Integer.BYTES - MARK_BYTES);
@@ -232,7 +245,7 @@ final class SnapshotFolder {
     }
 
     private Optional<Snapshot> newest(int version, boolean verifies) throws IOException {
-        Optional<Opened> newest = openNewest(version, verifies, _ -> {});
+        Optional<Opened> newest = openNewest(mark -> mark.version <= version, verifies, _ -> {});
         if (newest.isPresent()) {
             newest.get().file.close();
         }
@@ -240,12 +253,13 @@ final class SnapshotFolder {
     }
 
     /** A file that has gone was pruned for newer ones, so the folder is listed again if none of the listed ones will do. */
-    private Optional<Opened> openNewest(int version, boolean verifies, Consumer<String> alerts) throws IOException {
+    private Optional<Opened> openNewest(Predicate<Mark> test, boolean verifies, Consumer<String> alerts)
+            throws IOException {
         for (int listings = 0; listings < MAX_LISTINGS; listings++) {
             boolean isOutdated = false;
             for (Path path : newestFirst(".snapshot")) {
                 try {
-                    Optional<Opened> opened = open(path, version, verifies);
+                    Optional<Opened> opened = open(path, test, verifies);
                     if (opened.isPresent()) {
                         return opened;
                     }
@@ -264,16 +278,16 @@ final class SnapshotFolder {
         return Optional.empty();
     }
 
-    /** Empty if the snapshot is a later version's. */
-    private Optional<Opened> open(Path path, int version, boolean verifies) throws IOException {
+    /** Empty if the snapshot fails the test. Its mark is tested first, so that only a snapshot that will be used is read whole. */
+    private Optional<Opened> open(Path path, Predicate<Mark> test, boolean verifies) throws IOException {
         FileChannel file = FileChannel.open(path);
         boolean isUsable = false;
         try {
-            Mark mark = verifies ? verifiedMark(file) : readMark(file);
-            if (mark == null) {
+            Mark mark = readMark(file);
+            if (mark == null || (verifies && test.test(mark) && verifiedMark(file) == null)) {
                 throw new StreamCorruptedException(path.toString());
             }
-            isUsable = mark.version <= version;
+            isUsable = test.test(mark);
             return isUsable ? Optional.of(new Opened(new Snapshot(path, mark), file)) : Optional.empty();
         } finally {
             if (!isUsable) {
@@ -288,7 +302,11 @@ final class SnapshotFolder {
     }
 
     private Path fileOf(Mark mark) {
-        return folder.resolve(prefix + String.format(Locale.ROOT, "%019d", mark.input.position) + suffix(mark.version));
+        return fileOf(mark.input.position, mark.version);
+    }
+
+    Path fileOf(long position, int version) {
+        return folder.resolve(prefix + String.format(Locale.ROOT, "%019d", position) + suffix(version));
     }
 
     private static String suffix(int version) {
@@ -301,11 +319,24 @@ final class SnapshotFolder {
         }
     }
 
-    private void prune(int version) throws IOException {
-        for (String kind : List.of(suffix(version), suffix(version) + BOOKMARK)) {
-            for (Path old :
-                    newestFirst(kind).stream().skip(KEPT_OF_EACH_VERSION).toList()) {
-                Files.deleteIfExists(old);
+    /** Deletes what that snapshot, which has just been saved, has made obsolete. A file that cannot be read may be another account's, and stays. */
+    void prune(Mark own, SnapshotRetention retention) throws IOException {
+        List<SnapshotRetention.Saved> listed = new ArrayList<>();
+        Set<Path> unread = new HashSet<>();
+        for (Path path : newestFirst(suffix(own.version))) {
+            try (FileChannel file = FileChannel.open(path)) {
+                Optional.ofNullable(readMark(file)).ifPresent(mark -> listed.add(saved(path, mark)));
+            } catch (IOException _) {
+                unread.add(path);
+            }
+        }
+        Predicate<String> isObsolete = retention.obsolete(listed, saved(fileOf(own), own));
+        for (String addition : List.of("", BOOKMARK)) {
+            for (Path path : newestFirst(suffix(own.version) + addition)) {
+                String snapshot = path.toString().substring(0, path.toString().length() - addition.length());
+                if (isObsolete.test(snapshot) && !unread.contains(Path.of(snapshot))) {
+                    Files.deleteIfExists(path);
+                }
             }
         }
         for (Path draft : newestFirst(".draft")) {
@@ -313,6 +344,10 @@ final class SnapshotFolder {
                 Files.deleteIfExists(draft);
             }
         }
+    }
+
+    private static SnapshotRetention.Saved saved(Path path, Mark mark) {
+        return new SnapshotRetention.Saved(path.toString(), mark.input.position, mark.timeNs);
     }
 
     private List<Path> newestFirst(String suffix) throws IOException {

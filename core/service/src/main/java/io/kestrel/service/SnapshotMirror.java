@@ -33,6 +33,10 @@ final class SnapshotMirror {
                     ? timeNs > mark.timeNs()
                     : position > mark.input().position();
         }
+
+        SnapshotRetention.Saved saved() {
+            return new SnapshotRetention.Saved(name, position, timeNs);
+        }
     }
 
     private final SnapshotFolder folder;
@@ -40,6 +44,7 @@ final class SnapshotMirror {
     private final int client;
     private final int version;
     private final Consumer<String> alerts;
+    private final SnapshotRetention retention;
     private final Pattern names;
     private final Predicate<SnapshotFolder.Mark> isLost;
     private volatile SnapshotFolder.Mark uploaded;
@@ -50,8 +55,10 @@ final class SnapshotMirror {
             SnapshotStore store,
             int client,
             int version,
+            SnapshotRetention retention,
             Predicate<SnapshotFolder.Mark> isLost,
             Consumer<String> alerts) {
+        this.retention = retention;
         this.isLost = isLost;
         this.folder = folder;
         this.store = store;
@@ -109,7 +116,7 @@ final class SnapshotMirror {
         }
     }
 
-    /** Uploads the folder's newest snapshot if that is new, and deletes the oldest of this version. A failure is only an alert. For one thread at a time. */
+    /** Uploads the folder's newest snapshot if that is new, and deletes what that makes obsolete. A failure is only an alert. For one thread at a time. */
     void upload() {
         try {
             if (folder.newestMark(version)
@@ -117,8 +124,7 @@ final class SnapshotMirror {
                     .isPresent()) {
                 Optional<SnapshotFolder.Snapshot> newest = folder.newestSound(version);
                 if (newest.isPresent() && !newest.get().mark().equals(uploaded)) {
-                    send(newest.get());
-                    prune();
+                    prune(send(newest.get()));
                 }
             }
         } catch (IOException | RuntimeException e) {
@@ -141,7 +147,7 @@ final class SnapshotMirror {
         return store;
     }
 
-    private void send(SnapshotFolder.Snapshot snapshot) throws IOException {
+    private SnapshotRetention.Saved send(SnapshotFolder.Snapshot snapshot) throws IOException {
         SnapshotFolder.Mark mark = snapshot.mark();
         String name = String.format(
                 Locale.ROOT,
@@ -153,6 +159,7 @@ final class SnapshotMirror {
                 UUID.randomUUID());
         store.upload(name, snapshot.file());
         uploaded = mark;
+        return new SnapshotRetention.Saved(name, mark.input().position(), mark.timeNs());
     }
 
     /** Returns the end of an alert, unless the snapshot is now in the folder. */
@@ -176,15 +183,11 @@ final class SnapshotMirror {
         }
     }
 
-    private void prune() throws IOException {
-        Optional<Upload> oldestKept = readable().stream()
-                .filter(upload -> upload.version == version)
-                .skip(SnapshotFolder.KEPT_OF_EACH_VERSION - 1)
-                .findFirst();
-        if (oldestKept.isPresent()) {
-            store.deleteIf(name -> name.compareTo(oldestKept.get().name) < 0
-                    && parse(name).filter(upload -> upload.version == version).isPresent());
-        }
+    private void prune(SnapshotRetention.Saved own) throws IOException {
+        Predicate<Upload> isOfVersion = upload -> upload.version == version;
+        Predicate<String> isObsolete = retention.obsolete(
+                readable().stream().filter(isOfVersion).map(Upload::saved).toList(), own);
+        store.deleteIf(name -> parse(name).filter(isOfVersion).isPresent() && isObsolete.test(name));
     }
 
     private List<Upload> readable() throws IOException {

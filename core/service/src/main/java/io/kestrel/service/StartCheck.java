@@ -10,6 +10,7 @@ import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.client.subscribe.LostException;
 import io.kestrel.log.Filter;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Rejection;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -66,6 +67,16 @@ record StartCheck(ServiceCopy.Setup setup, Consumer<String> alerts) {
             return false;
         } catch (KestrelException e) {
             return e instanceof LostException;
+        }
+    }
+
+    /** Where the inputs start, if the cluster says that the given position has expired, and otherwise that position. */
+    long inputsStartFrom(long position) {
+        try {
+            probe(setup.inputs(), new SnapshotFolder.Place(StreamId.UNKNOWN, position));
+            return position;
+        } catch (KestrelException e) {
+            return e instanceof ExpiredException expired ? expired.oldestPosition() : position;
         }
     }
 

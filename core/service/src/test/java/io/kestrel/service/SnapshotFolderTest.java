@@ -1,12 +1,13 @@
 package io.kestrel.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.Bookmark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,28 +33,20 @@ class SnapshotFolderTest {
     }
 
     @Test
-    void backupKeepsEverySnapshotThatItWasGivenAndTheEarlierOfTwoWithTheSameInputs(@TempDir Path backup)
-            throws IOException {
-        Path first = SnapshotBackup.copyNewest(newer.getParent(), backup).getFirst();
-        for (long position = 64; position < 70; position++) {
-            SnapshotFolder.Place input = new SnapshotFolder.Place(1, position);
-            folder.complete(
-                    folder.newDraft(), new SnapshotFolder.Mark(1, input, new SnapshotFolder.Place(2, 900), 0, 0));
-            SnapshotBackup.copyNewest(newer.getParent(), backup);
+    void pruningTakesEachBookmarkWithItsSnapshotAndKeepsTheOldestOfEach() throws IOException {
+        for (long position = 100; position < 110; position++) {
+            SnapshotFolder.Place place = new SnapshotFolder.Place(1, position);
+            SnapshotFolder.Mark mark = new SnapshotFolder.Mark(2, place, place, 0, 0);
+            folder.saveBookmark(mark, Optional.of(new Bookmark(position, 1, 0, 5)));
+            folder.complete(folder.newDraft(), mark);
+            folder.prune(mark, new SnapshotRetention(Long.MAX_VALUE));
         }
 
-        assertThat(backup.toFile().list()).hasSize(6);
-        assertThat(folder.verify(first)).contains(MARK);
-    }
-
-    @Test
-    void backupOfAFolderWithNoSoundSnapshotFails(@TempDir Path backup) throws IOException {
-        assertThatThrownBy(() -> SnapshotBackup.copyNewest(backup, backup)).hasMessageContaining("has no snapshot");
-
-        Files.write(folder.newestSound(1).orElseThrow().file(), new byte[100]);
-
-        assertThatThrownBy(() -> SnapshotBackup.copyNewest(newer.getParent(), backup))
-                .hasMessageContaining("is damaged");
+        assertThat(newer.getParent().toFile().list((_, name) -> name.contains("-v2.")))
+                .extracting(name -> name.replaceAll("service-900-0*|-v2.snapshot", ""))
+                .containsExactlyInAnyOrder(
+                        "100", "107", "108", "109", "100.bookmark", "107.bookmark", "108.bookmark", "109.bookmark");
+        assertThat(folder.newestMark(1)).contains(MARK);
     }
 
     @Test

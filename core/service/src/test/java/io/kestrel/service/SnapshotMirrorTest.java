@@ -25,6 +25,7 @@ class SnapshotMirrorTest {
 
     private final List<String> alerts = new ArrayList<>();
     private final BusyStore store = new BusyStore();
+    private final SnapshotRetention retention = new SnapshotRetention(1);
     private long position;
     private long lastSurvivingPosition = Long.MAX_VALUE;
 
@@ -129,13 +130,32 @@ class SnapshotMirrorTest {
         assertThat(folder("stopped").newestMark(VERSION)).contains(later);
     }
 
-    private void replaceEverySnapshot() throws IOException {
-        for (int i = 0; i < SnapshotFolder.KEPT_OF_EACH_VERSION; i++) {
-            SnapshotFolder.Place place = new SnapshotFolder.Place(1, ++position);
-            folder("running")
-                    .complete(folder("running").newDraft(), new SnapshotFolder.Mark(VERSION, place, place, 0, 0));
-            mirror("running").upload();
+    @Test
+    void freshHostFindsASnapshotInTheStoreAfterALossOfAllButTheFirst() throws IOException {
+        for (int i = 0; i < 20; i++) {
+            uploadNext();
         }
+        lastSurvivingPosition = 1;
+
+        mirror("fresh").fetch();
+
+        assertThat(folder("fresh").newestMark(VERSION).map(mark -> mark.input().position()))
+                .contains(1L);
+    }
+
+    /** The inputs of the earlier ones expire, so that none of those stays. */
+    private void replaceEverySnapshot() throws IOException {
+        retention.onInputsStart(position + 1);
+        for (int i = 0; i < SnapshotRetention.NEWEST_KEPT; i++) {
+            uploadNext();
+        }
+    }
+
+    private void uploadNext() throws IOException {
+        SnapshotFolder.Place place = new SnapshotFolder.Place(1, ++position);
+        folder("running")
+                .complete(folder("running").newDraft(), new SnapshotFolder.Mark(VERSION, place, place, 0, position));
+        mirror("running").upload();
     }
 
     private SnapshotFolder folder(String host) {
@@ -148,6 +168,7 @@ class SnapshotMirrorTest {
                 store,
                 CLIENT,
                 VERSION,
+                retention,
                 mark -> mark.input().position() > lastSurvivingPosition,
                 alerts::add);
     }

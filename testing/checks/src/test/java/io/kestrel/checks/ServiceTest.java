@@ -263,7 +263,7 @@ class ServiceTest {
                     .sorted()
                     .toList();
         }
-        assertThat(files).hasSize(3);
+        assertThat(files).hasSizeGreaterThanOrEqualTo(3);
         gateway.publish(1);
         startSaver(new Counting() {
             @Override
@@ -277,7 +277,7 @@ class ServiceTest {
         Files.write(files.getLast(), damaged);
 
         Copy restored = start(new Counting(), false);
-        assertThat(files.get(1).toString()).endsWith("0" + restored.copy.position() + "-v1.snapshot");
+        assertThat(files.get(files.size() - 2).toString()).endsWith("0" + restored.copy.position() + "-v1.snapshot");
         assertThat(alerts).singleElement().asString().contains(files.getLast() + " is damaged");
         rig.await("it agrees with the stream", () -> restored.copy.matchedOutputs() == found.size());
     }

@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +56,8 @@ public final class Backup {
     /** Null if there is none, or once it has failed. */
     private volatile Store coldTier;
 
+    private SnapshotCopier snapshotCopier = (_, _) -> List.of();
+
     /**
      * @param hosts gives each thread a host of its own
      * @param coldTier spares the nodes the segments that it has; may be null
@@ -68,6 +71,17 @@ public final class Backup {
         this.target = target;
         this.coldTier = coldTier;
         this.timeoutNs = timeoutNs;
+    }
+
+    /** Copies into the backup the services' snapshots that the stream from that start to that cut can continue, and names them. */
+    public interface SnapshotCopier {
+        List<Manifest.Snapshot> copy(Cut cut, long start);
+    }
+
+    /** Before {@link #run}. */
+    public Backup copyingSnapshots(SnapshotCopier copier) {
+        snapshotCopier = copier;
+        return this;
     }
 
     /** @param addedBytes how much of the stream the backup before it lacked */
@@ -160,6 +174,7 @@ public final class Backup {
         // The tail goes first, while the nodes still have it in memory.
         StoredTail tail = target.tail(cut);
         Hash hash = copyTail(cut, nodes, tail, ofFullSegments);
+        List<Manifest.Snapshot> snapshots = copySnapshots(earlier, cut, start);
         AtomicLong next = new AtomicLong(start);
         inParallel.accept(() ->
                 copySegments(cut, next, segment -> progress.at(firstNew, Math.max(firstNew, segment), cut.end())));
@@ -170,7 +185,7 @@ public final class Backup {
             written.confirm(host.memory(), new Head(firstNew, beforeNew));
         }
         written.confirm(host.memory(), manifest.head());
-        manifest.writeTo(target.store(), host.memory());
+        manifest.with(manifest.mac(), snapshots).writeTo(target.store(), host.memory());
         tail.deleteReplaced(
                 unfinished,
                 cut.end(),
@@ -178,6 +193,21 @@ public final class Backup {
                 segment -> segment < start || written.segments().stored(segment) != null,
                 _ -> true);
         return new Result(manifest, cut.end() - earlierEnd + earlier.start() - start);
+    }
+
+    /** A service of which this run copies nothing keeps its earlier snapshots, which a backup that only grows can still continue. */
+    private List<Manifest.Snapshot> copySnapshots(Manifest earlier, Cut cut, long start) {
+        List<Manifest.Snapshot> copied = snapshotCopier.copy(cut, start);
+        List<Manifest.Snapshot> all = Stream.concat(
+                        copied.stream(),
+                        earlier.snapshots().stream()
+                                .filter(old -> copied.stream().noneMatch(copy -> copy.client() == old.client())))
+                .toList();
+        if (all.size() > Manifest.MAX_SNAPSHOTS) {
+            throw new KestrelException("A backup holds the snapshots of at most " + Manifest.MAX_SNAPSHOTS
+                    + " services and versions; delete those of versions that no longer run.");
+        }
+        return all;
     }
 
     /** Returns the hash at the cut's end. */

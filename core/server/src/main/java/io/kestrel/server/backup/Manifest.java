@@ -15,6 +15,7 @@ import io.kestrel.log.Memory;
 import io.kestrel.server.audit.Head;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -23,11 +24,12 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * @param cut its end is 0 until the first backup to that place has finished
  * @param start the first segment
- * @param expiredEnd all before this had expired. It is stored, after the MAC, only if the operator chose a later start
+ * @param expiredEnd all before this had expired. It is stored after the MAC
  * @param hash stands for every byte before the cut's end
  * @param timeNs when the cut was made, in nanoseconds since 1970
  * @param author the key that took the backup. The nodes' key can derive its secret
- * @param mac covers all the rest but {@code expiredEnd}, under that secret
+ * @param mac covers all the rest but {@code expiredEnd} and {@code snapshots}, under that secret, as earlier releases expect
+ * @param snapshots those from which the services would start after a restore
  */
 public record Manifest(
         long clusterId,
@@ -38,14 +40,24 @@ public record Manifest(
         Hash hash,
         long timeNs,
         Grant author,
-        Hash mac) {
-    /** A manifest that is signed by that key. */
+        Hash mac,
+        List<Snapshot> snapshots) {
+    /** What fits in {@link ManifestHeader#MAX_BYTES} beside the longest history. */
+    static final int MAX_SNAPSHOTS = 200;
+
+    /** Names a service's snapshot. */
+    public record Snapshot(int client, long position, int version) {}
+
+    /** A manifest that is signed by that key, and names no snapshot. */
     static Manifest of(Cluster cluster, Cut cut, long start, long expiredEnd, Hash hash, long timeNs, Key key) {
         int segmentBytes = cluster.settings().segmentBytes();
         Manifest draft = new Manifest(
-                cluster.id(), segmentBytes, cut, start, expiredEnd, hash, timeNs, key.grant(), Hash.ORIGIN);
-        return new Manifest(
-                cluster.id(), segmentBytes, cut, start, expiredEnd, hash, timeNs, key.grant(), draft.macUnder(key));
+                cluster.id(), segmentBytes, cut, start, expiredEnd, hash, timeNs, key.grant(), Hash.ORIGIN, List.of());
+        return draft.with(draft.macUnder(key), List.of());
+    }
+
+    Manifest with(Hash newMac, List<Snapshot> named) {
+        return new Manifest(clusterId, segmentBytes, cut, start, expiredEnd, hash, timeNs, author, newMac, named);
     }
 
     /** Null if the store has none. Throws if it is damaged, or does not fit that cluster. */
@@ -79,8 +91,21 @@ public record Manifest(
         Grant author = Grant.decode(in.nextLong(), in.nextInt(), in.nextInt(), in.nextInt());
         Hash mac = nextHash(in);
         long expiredEnd = in.hasNext() ? Math.min(start, in.nextLong()) : start;
+        List<Snapshot> snapshots = new ArrayList<>();
+        while (in.hasNext()) {
+            snapshots.add(new Snapshot(in.nextInt(), in.nextLong(), in.nextInt()));
+        }
         return new Manifest(
-                header.clusterId(), header.segmentBytes(), cut, start, expiredEnd, hash, timeNs, author, mac);
+                header.clusterId(),
+                header.segmentBytes(),
+                cut,
+                start,
+                expiredEnd,
+                hash,
+                timeNs,
+                author,
+                mac,
+                snapshots);
     }
 
     public Head head() {
@@ -102,9 +127,10 @@ public record Manifest(
 
     void writeTo(Store store, Memory memory) {
         UnsafeBuffer buffer = memory.allocate(MAX_BYTES);
-        Fields out = put(putSignedFields(buffer), mac);
-        int length = (expiredEnd == start ? out : out.putLong(expiredEnd)).written().length;
-        store.put(NAME, buffer, new Checksum().append(buffer, 0, length));
+        Fields out = put(putSignedFields(buffer), mac).putLong(expiredEnd);
+        snapshots.forEach(
+                named -> out.putInt(named.client).putLong(named.position).putInt(named.version));
+        store.put(NAME, buffer, new Checksum().append(buffer, 0, out.written().length));
     }
 
     private Hash macUnder(Key key) {
