@@ -32,24 +32,24 @@ final class OrderlyStop {
     private OrderlyStop() {}
 
     /**
-     * Stays while the other voters are a majority only with one that is catching up, as nothing would be committed until its copy had
-     * ended. See journal/a-copy-on-a-full-host.md.
+     * Stays while the other voters are a majority only with one that is catching up or has yet to regain its standing. Nothing would be
+     * committed until that one's copy had ended, and without this node it could not be admitted at all. See journal/a-copy-on-a-full-host.md.
      */
     static void awaitLevelMajority(Node node, int id, Key nodeKey) {
-        if (node.state().leader() < 0 || !node.cluster().memberList().isVoter(id)) {
+        NodeState.Role role = node.state().role();
+        if (role == NodeState.Role.RECOVERING || role == NodeState.Role.STANDBY) {
             return;
         }
         Operator operator = new Operator(node.cluster(), nodeKey.asClient());
         Deadline deadline = new Deadline(CATCH_UP_PATIENCE);
-        Predicate<Operator.Answers> mayLeave = answers -> othersAreMajority(answers, id, levelFrom(node));
-        for (boolean hasSaid = false; ; hasSaid = true) {
-            Operator.Answers answers = operator.survey(mayLeave, SURVEY_PATIENCE);
-            if (mayLeave.test(answers) || !othersAreMajority(answers, id, 0)) {
-                return;
-            }
+        Predicate<Operator.Answers> mayLeave = answers -> othersCarryOn(answers, id, levelFrom(node));
+        for (boolean hasSaid = false;
+                isNeeded(operator.survey(mayLeave, SURVEY_PATIENCE), id, levelFrom(node));
+                hasSaid = true) {
             if (deadline.hasPassed()) {
                 LOG.warn(
-                        "Node {} stops, though another is still catching up; publishers wait until that one is level",
+                        "Node {} stops, though another is still catching up; publishers wait until that one is level, and if its"
+                                + " host was rebooted or its disk replaced, until this node runs again",
                         id);
                 return;
             }
@@ -57,6 +57,13 @@ final class OrderlyStop {
                 LOG.info("Node {} is needed for a majority while another catches up, and stops after that", id);
             }
         }
+    }
+
+    /** Whether the others cannot go on without this node yet, but will if it stays: they are a majority, and with it they can admit the rest. */
+    static boolean isNeeded(Operator.Answers answers, int id, long levelFrom) {
+        return !othersCarryOn(answers, id, levelFrom)
+                && isMajority(answers, state -> state.node() != id)
+                && isMajority(answers, state -> state.role() != NodeState.Role.RECOVERING);
     }
 
     /** A leader gives up its role before its successor has won, and may be needed for the vote. */
@@ -84,18 +91,25 @@ final class OrderlyStop {
         }
     }
 
-    /** Positions are compared, not roles, as an election would hide who is catching up. */
+    /** Positions are compared, and not how far each node says that it trails, as an election would hide who is catching up. */
     private static long levelFrom(Node node) {
         return node.state().commit() - node.cluster().settings().segmentBytes() / 2;
     }
 
-    /** Whether a majority has the log up to that position without this node. */
-    private static boolean othersAreMajority(Operator.Answers answers, int id, long position) {
-        long others = answers.members().voterIds().stream()
+    /** Whether the others are a majority in good standing that has the log up to that position. */
+    private static boolean othersCarryOn(Operator.Answers answers, int id, long position) {
+        return isMajority(
+                answers,
+                state ->
+                        state.node() != id && state.role() != NodeState.Role.RECOVERING && state.durable() >= position);
+    }
+
+    private static boolean isMajority(Operator.Answers answers, Predicate<NodeState> counts) {
+        long voters = answers.members().voterIds().stream()
                 .flatMap(voter -> answers.of(voter).stream())
-                .filter(state -> state.node() != id && state.durable() >= position)
+                .filter(counts)
                 .count();
-        return others >= new Membership(answers.members()).majoritySize();
+        return voters >= new Membership(answers.members()).majoritySize();
     }
 
     private static boolean followsAnother(Node node, int id) {
