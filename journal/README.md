@@ -154,6 +154,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Events in the stream: gateways that go, and time](events-in-the-stream.md)
 - [The service library](the-service-library.md)
 - [A service after a restore](restoring-a-service.md)
+- [Which snapshots to keep, and which count as backed up](snapshots-that-count.md)
 - [An answer after one commit](answering-after-one-commit.md)
 - [The test kit](the-test-kit.md)
 - [The FIX gateway](fix-gateway.md)

@@ -557,3 +557,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-1004: a node whose clock was ahead deleted a segment whose lock had not ended](loss-1004-a-fast-clock-ended-a-lock.md)
 - [wrong-1017: a member that another thread closed skipped an event](wrong-1017-a-closed-member-skipped-an-event.md)
 - [hang-1063: one handler's exception silenced its group](hang-1063-one-handler-silenced-its-group.md)
+- [loss-1002: after a restore from the cold tier, a service had no usable snapshot](loss-1002-snapshots-were-kept-by-count.md)
+- [wrong-1011: `verify --backup` passed a backup from which its service could not start](wrong-1011-a-backup-that-no-service-could-use.md)
+- [hang-1060: a stopping leader left before a rebooted node counted](hang-1060-a-node-left-before-the-copier-counted.md)
+- [other-1095: `seal` exited 0 though its head was not written](other-1095-output-that-was-not-written.md)

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.cli.process.Errors;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Via;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -35,6 +36,17 @@ class VerbsIT {
         try (Run sub = new Run(cluster.folder, Run.launcher("sub", "--cluster", file, "--from=start", "--via=shm"))) {
             Run.until("a word of it", () -> sub.stderr().contains("Reading over UDP"));
         }
+    }
+
+    @Test
+    void sealWhoseHeadCannotBeWrittenFails() throws IOException, InterruptedException {
+        Process seal = Run.launcher("seal", "--cluster", cluster.file)
+                .redirectOutput(new File("/dev/full"))
+                .start();
+
+        assertThat(new String(seal.getErrorStream().readAllBytes(), StandardCharsets.UTF_8))
+                .contains("Cannot write the output");
+        assertThat(seal.waitFor()).isOne();
     }
 
     @ParameterizedTest
