@@ -15,7 +15,7 @@ import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** What a wire takes to protect a session's datagram and to check one, with the old tag and with AES-GCM. See ../README.md. */
+/** What a wire takes to protect a session's datagram and to check one, with AES-GCM. See ../README.md. */
 final class Costs implements Socket {
     private static final int ROUNDS = 400;
     private static final int DATAGRAMS = 500;
@@ -28,19 +28,17 @@ final class Costs implements Socket {
     void main() {
         System.out.println(Libcrypto.versionInUse().orElse("the JDK's cipher") + "; ns, and bytes allocated");
         for (int pass = 0; pass < 2; pass++) {
-            for (int version : new int[] {8, 9}) {
-                for (int bytes : new int[] {64, 200, 1472, 8972}) {
-                    String row = measure(version, bytes);
-                    System.out.print(pass == 0 ? "" : row);
-                }
+            for (int bytes : new int[] {64, 200, 1472, 8972}) {
+                String row = measure(bytes);
+                System.out.print(pass == 0 ? "" : row);
             }
         }
     }
 
-    private String measure(int version, int bytes) {
+    private String measure(int bytes) {
         Secret secret = Secret.random(random);
-        SessionKey sender = SessionKey.ofGroupSender(wire, secret, version);
-        SessionKey receiver = SessionKey.ofGroupMember(wire, secret, version, 0);
+        SessionKey sender = SessionKey.ofGroupSender(wire, secret);
+        SessionKey receiver = SessionKey.ofGroupMember(wire, secret, 0);
         wire.begin(new ByeEncoder());
         wire.extend(wire.roomWithin(bytes));
         String sending = time(_ -> wire.send(this, 0, sender));
@@ -51,9 +49,9 @@ final class Costs implements Socket {
         String checking = time(check);
         sent.putByte(bytes - 1, (byte) ~sent.getByte(bytes - 1));
         String forged = time(check);
-        String forgedKey = time(check.andThen(i -> sent.putShort(13, (short) (version == 9 ? i : 0))));
-        return "version %d, %4d B: send %s, check %s, forged %s, with a new generation %s%n"
-                .formatted(version, bytes, sending, checking, forged, forgedKey);
+        String forgedKey = time(check.andThen(i -> sent.putShort(13, (short) i)));
+        return "%4d B: send %s, check %s, forged %s, with a new generation %s%n"
+                .formatted(bytes, sending, checking, forged, forgedKey);
     }
 
     /** The fifth percentile of the rounds, which leaves out those that were interrupted. */

@@ -13,7 +13,7 @@
       <type name="schemaId" primitiveType="uint16"/>
       <type name="version" primitiveType="uint16" description="The newest that the sender speaks, in which the block is laid out"/>
       <type name="minVersion" primitiveType="uint16" description="The oldest that may read this datagram, skipping what it does not know"/>
-      <type name="packetNumber" primitiveType="uint8" length="6" description="A number of 47 bits, with the top bit set; 0 under the tag of version 8"/>
+      <type name="packetNumber" primitiveType="uint8" length="6" description="A number of 47 bits, with the top bit set"/>
     </composite>
     <type name="imprint" primitiveType="uint8" length="128"/>
     <type name="sha256" primitiveType="uint8" length="32"/>
@@ -180,7 +180,7 @@
     <field name="window" id="3" type="int32" description="In positions; but for a filtered flow of version 9, in bytes of runs"/>
     <field name="flow" id="4" type="int32"/>
     <field name="wantsOffer" id="5" type="int8"/>
-    <field name="borrows" id="6" type="int8" description="Only a reader of version 8 sets it, and it is ignored"/>
+    <field name="borrows" id="6" type="int8" description="No longer used"/>
     <field name="history" id="7" type="int64"/>
     <field name="timeNs" id="8" type="int64"/>
     <field name="wasAway" id="9" type="int8" description="What this acknowledges may have waited for the reader, so it times no round trip"/>
@@ -221,7 +221,7 @@
     <field name="position" id="2" type="int64"/>
     <field name="flow" id="3" type="int32"/>
     <field name="fromArchive" id="4" type="int16"/>
-    <field name="hasDigestTag" id="6" type="int16" description="Only from version 8: the tag covers the SHA-256 of the trailing bytes in their place"/>
+    <field name="hasDigestTag" id="6" type="int16" description="No longer used"/>
     <field name="committedNs" id="5" type="int64"/>
   </sbe:message>
   <sbe:message name="GroupInvitation" id="76" description="From a node to a relay. Followed by the multicast group's key, encrypted for that relay">
@@ -230,7 +230,7 @@
     <field name="keyId" id="3" type="int64" description="Stands in the place of the session in the group's Supplies"/>
     <field name="echoNs" id="4" type="int64"/>
     <field name="flow" id="5" type="int32"/>
-    <field name="nextNumber" id="6" type="int64" sinceVersion="9" description="The packet number of the group's next datagram; negative if the group has the tag of version 8"/>
+    <field name="nextNumber" id="6" type="int64" sinceVersion="9" description="The packet number of the group's next datagram"/>
   </sbe:message>
   <sbe:message name="GroupHeard" id="77" description="Answers a GroupInvitation">
     <field name="session" id="1" type="int64"/>
@@ -247,7 +247,7 @@
   </sbe:message>
   <sbe:message name="ReaderFilter" id="26" description="Followed by up to 30 ranges, each a first and a last number of 8 bytes: a part of the list of topics, client IDs and the key's topics">
     <field name="session" id="1" type="int64"/>
-    <field name="topicRangesBeforeParts" id="2" type="int8" description="For version 8, whose filter is one datagram"/>
+    <field name="topicRangesBeforeParts" id="2" type="int8" description="No longer used"/>
     <field name="passesEvents" id="3" type="int8"/>
     <field name="part" id="4" type="uint16" sinceVersion="9"/>
     <field name="topicRanges" id="5" type="uint16" sinceVersion="9" description="With the next two, in all the parts"/>

@@ -192,13 +192,9 @@ class CClientIT {
     @Test
     void gatewayFromBeforeTheRaiseResumesAfterARevocationOnlyIfItHadAMessage() {
         try (ProcessCluster old = ProcessCluster.planned(3)) {
-            OtherRelease.PREVIOUS.in(
+            OtherRelease.EARLIER.in(
                     old, () -> old.foundOrClose().run("raise-version", "--yes").succeeds());
-            for (int id : old.ids()) {
-                old.node(id).terminate().succeeds();
-                old.start(id);
-                old.awaitHealthy();
-            }
+            old.upgradeTogether();
             int port = ProcessCluster.freePorts(2);
             Path at = old.folder.resolve("c/relay");
             Path broker = old.addKey("broker", "--role=publish", "--client=1-2", "--write=all");

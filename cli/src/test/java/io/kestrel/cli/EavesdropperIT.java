@@ -1,22 +1,18 @@
 package io.kestrel.cli;
 
-import static io.kestrel.cli.OtherRelease.PREVIOUS;
+import static io.kestrel.cli.OtherRelease.EARLIER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.transport.wire.AccountDecoder;
-import io.kestrel.transport.wire.AdminRequestDecoder;
 import io.kestrel.transport.wire.AdminStateDecoder;
 import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.transport.wire.GroupHeardDecoder;
-import io.kestrel.transport.wire.InquiryDecoder;
 import io.kestrel.transport.wire.PieceDecoder;
-import io.kestrel.transport.wire.QueryDecoder;
 import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.StateDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 import io.kestrel.transport.wire.TicketDecoder;
-import io.kestrel.transport.wire.TicketRequestDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -34,14 +30,15 @@ class EavesdropperIT {
     private static final int LINES = 100;
 
     @Test
-    void captureOfEveryKindOfProgramShowsNoPayloadThoughItFindsThePreviousReleases(@TempDir Path folder) {
+    void captureOfEveryKindOfProgramShowsNoPayloadThoughItFindsAnEarlierReleases(@TempDir Path folder) {
+        EARLIER.jar();
         String script =
                 "ip link set lo up && ip route add 239.0.0.0/8 dev lo && echo isolated >&2 && exec \"$0\" \"$@\"";
         List<String> command = new ArrayList<>(List.of("env", "unshare", "-rn", "sh", "-c", script));
         command.add(ProcessHandle.current().info().command().orElseThrow());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.add("-Dkestrel.launcher=" + System.getProperty("kestrel.launcher"));
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Inside.class.getName(), PREVIOUS.jar()));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Inside.class.getName()));
 
         try (Run run = new Run(folder, new ProcessBuilder(command))) {
             run.process.onExit().orTimeout(10, TimeUnit.MINUTES).join();
@@ -61,7 +58,7 @@ class EavesdropperIT {
             this.cluster = cluster;
         }
 
-        static void main(String[] previousJar) throws IOException {
+        static void main() throws IOException {
             try (ProcessCluster cluster = ProcessCluster.started(3, "multicast=239.192.0.1:7500")) {
                 PacketCapture capture = new PacketCapture(SECRET);
                 new Inside(cluster).useEveryKindOfProgram();
@@ -80,21 +77,13 @@ class EavesdropperIT {
                                 StateDecoder.TEMPLATE_ID,
                                 AdminStateDecoder.TEMPLATE_ID,
                                 AccountDecoder.TEMPLATE_ID);
-                // A program that has yet to hear from a node may try the old tag on requests that show nothing more
-                // that way.
-                assertThat(capture.typesWithOldTag)
-                        .isSubsetOf(
-                                InquiryDecoder.TEMPLATE_ID,
-                                QueryDecoder.TEMPLATE_ID,
-                                AdminRequestDecoder.TEMPLATE_ID,
-                                TicketRequestDecoder.TEMPLATE_ID);
+                assertThat(capture.typesWithOldTag).isEmpty();
             }
             try (ProcessCluster control = ProcessCluster.planned(3)) {
                 PacketCapture capture = new PacketCapture(SECRET);
-                control.environment.put("KESTREL_JAR", previousJar[0]);
-                control.found();
 
-                control.pub(SECRET + "\n", "--client=1", "--via=udp").succeeds();
+                EARLIER.in(control, () -> control.foundOrClose().pub(SECRET + "\n", "--client=1", "--via=udp"))
+                        .succeeds();
 
                 Run.until("the capture finds the payload", () -> capture.finds.get() > 0);
                 assertThat(capture.typesWithOldTag).contains(PieceDecoder.TEMPLATE_ID, ReplicateDecoder.TEMPLATE_ID);

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static io.kestrel.cli.Archives.publish;
 import static io.kestrel.cli.Archives.verify;
+import static io.kestrel.cli.OtherRelease.EARLIER;
 import static io.kestrel.cli.OtherRelease.PREVIOUS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What the previous release has expired stays expired through an upgrade, and nothing more goes. */
+/** What an earlier release has expired stays expired through an upgrade, and nothing more goes. */
 class ExpiryUpgradeIT {
     private static final long SEGMENT = 1 << 20;
     private static final String OLDEST = "kestrel_oldest_position";
@@ -23,31 +24,25 @@ class ExpiryUpgradeIT {
     @BeforeAll
     static void build() {
         PREVIOUS.jar();
+        EARLIER.jar();
     }
 
     @Test
-    void upgradedNodeThatMissedAnOrderCarriesItOutOnlyOnceItIsLogged() {
-        try (ProcessCluster cluster = foundedByPreviousRelease()) {
-            publish(cluster, 1, 10);
-            cluster.node(2).terminate().succeeds();
-            PREVIOUS.in(cluster, () -> cluster.run("expire", "--before", 2 * SEGMENT, "--yes", "--timeout=3s"))
-                    .succeeds();
-            List<Entry> kept = cluster.replay();
+    void foldersOfWhichOneMissedAnOrderServeNothingThatItExpiredWhenUpgradedTogether() {
+        try (ProcessCluster cluster = foundedBy(EARLIER)) {
+            List<Entry> kept = EARLIER.in(cluster, () -> {
+                publish(cluster, 1, 10);
+                cluster.node(2).terminate().succeeds();
+                cluster.run("expire", "--before", 2 * SEGMENT, "--yes", "--timeout=3s")
+                        .succeeds();
+                return cluster.replay();
+            });
 
-            cluster.start(2);
-            cluster.awaitHealthy();
-            cluster.run("expire", "--before", 3 * SEGMENT, "--yes").failsWith(1, "kestrel raise-version");
-            assertThat(cluster.metric(2, OLDEST)).isZero();
-            Run.until("node 2 withholds it", () -> cluster.node(2).stderr().contains("serves none of that"));
-            assertThat(cluster.replay()).isEqualTo(kept);
-            Run refused = cluster.run("sub", "--json", "--from=start", "--to-end", "--node=2", "--timeout=2s");
-            assertThat(refused.failsWith(1, "cannot supply").stdout()).isEmpty();
-            upgrade(cluster, 0);
-            upgrade(cluster, 1);
-            cluster.run("expire", "--before", 3 * SEGMENT, "--yes").failsWith(1, "kestrel raise-version");
+            cluster.upgradeTogether();
 
+            cluster.run("expire", "--before", 3 * SEGMENT, "--yes").failsWith(1, "kestrel raise-version");
             Run.until("node 2 has carried the order out", () -> cluster.metric(2, OLDEST) == 2 * SEGMENT);
-            assertThat(cluster.replay()).isEqualTo(kept);
+            assertThat(cluster.replay("--node=2")).isEqualTo(kept);
             cluster.run("raise-version", "--yes").succeeds();
             assertThat(cluster.replay()).isEqualTo(kept);
             cluster.run("expire", "--before", 3 * SEGMENT, "--yes").succeeds();
@@ -57,7 +52,7 @@ class ExpiryUpgradeIT {
 
     @Test
     void streamThatExpiresBySizeHasAStartAtEveryStepOfAnUpgrade() {
-        try (ProcessCluster cluster = foundedByPreviousRelease(Archives.SMALL_DISK, "expire_by_size=true")) {
+        try (ProcessCluster cluster = foundedBy(PREVIOUS, Archives.SMALL_DISK, "expire_by_size=true")) {
             publish(cluster, 10, 14);
             for (int id : cluster.ids()) {
                 cluster.node(id).terminate().succeeds();
@@ -76,18 +71,18 @@ class ExpiryUpgradeIT {
 
     /** The order is in no log, and only an object in the store is left of it. */
     @Test
-    void restoreAsksAboutAnOrderThatThePreviousReleaseLeftInTheStore(@TempDir Path cold) {
-        try (ProcessCluster cluster = foundedByPreviousRelease("cold_store=" + cold)) {
-            publish(cluster, 1, 10);
-            PREVIOUS.in(cluster, () -> cluster.run("seal")).succeeds();
-            cluster.loseEveryDisk();
-            PREVIOUS.in(cluster, () -> {
+    void restoreAsksAboutAnOrderThatAnEarlierReleaseLeftInTheStore(@TempDir Path cold) {
+        try (ProcessCluster cluster = foundedBy(EARLIER, "cold_store=" + cold)) {
+            long history = EARLIER.in(cluster, () -> {
+                publish(cluster, 1, 10);
+                cluster.run("seal").succeeds();
+                cluster.loseEveryDisk();
                 BackupIT.acceptLoss(cluster);
                 cluster.run("expire", "--before", 2 * SEGMENT, "--yes").succeeds();
-                return cluster.run("seal").succeeds();
+                cluster.run("seal").succeeds();
+                return cluster.status().get("nodes").get(0).get("history").asLong();
             });
             Run.until("the store has the order", () -> holdsAnOrder(cold));
-            long history = cluster.leaderState().history();
             cluster.loseEveryDisk();
             cluster.run("claim-store", "--history", history).succeeds();
 
@@ -114,15 +109,9 @@ class ExpiryUpgradeIT {
         assertThat(first).isPositive().isLessThan((long) cluster.metric(id, OLDEST) + SEGMENT);
     }
 
-    private static void upgrade(ProcessCluster cluster, int id) {
-        cluster.node(id).terminate().succeeds();
-        cluster.start(id);
-        cluster.awaitHealthy();
-    }
-
-    private static ProcessCluster foundedByPreviousRelease(String... settings) {
+    private static ProcessCluster foundedBy(OtherRelease release, String... settings) {
         ProcessCluster cluster = ProcessCluster.planned(3, settings);
-        return PREVIOUS.in(cluster, () -> {
+        return release.in(cluster, () -> {
             cluster.foundOrClose().run("raise-version", "--yes").succeeds();
             return cluster;
         });

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static io.kestrel.cli.Archives.SMALL_DISK;
 import static io.kestrel.cli.Archives.publish;
+import static io.kestrel.cli.OtherRelease.EARLIER;
 import static io.kestrel.cli.OtherRelease.PREVIOUS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +23,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades of a cluster that the previous release has founded and runs. */
 @AsInProduction
@@ -31,27 +34,23 @@ class PreviousReleaseIT {
     @BeforeAll
     static void build() {
         PREVIOUS.jar();
+        EARLIER.jar();
     }
 
     @Test
-    void clusterIsUpgradedANodeAtATimeUnderLoadOnceItHasThePreviousReleasesVersion() throws IOException {
+    void clusterIsUpgradedANodeAtATimeUnderLoadAndCanGoBackUntilTheRaise() {
         try (ProcessCluster cluster = foundedByPreviousRelease();
                 Kestrel kestrel = cluster.connect(Via.UDP)) {
             Traffic traffic = Traffic.steady(kestrel);
             traffic.awaitMoreAcknowledged(2000);
-            cluster.node(0).terminate().succeeds();
-            Map<Path, Integer> files = cluster.hashesOfFiles(0);
-            cluster.start(0).failsWith(1, "raise-version");
-            assertThat(cluster.hashesOfFiles(0)).isEqualTo(files);
-            Run _ = PREVIOUS.in(cluster, () -> cluster.start(0));
-            cluster.awaitReady(0);
-            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
 
-            for (int id : cluster.ids()) {
-                cluster.node(id).terminate().succeeds();
-                cluster.start(id);
-                cluster.awaitReady(id);
-                traffic.awaitMoreAcknowledged(2000);
+            for (boolean isUpgrade : List.of(true, false, true)) {
+                for (int id : cluster.ids()) {
+                    cluster.node(id).terminate().succeeds();
+                    Run _ = isUpgrade ? cluster.start(id) : PREVIOUS.in(cluster, () -> cluster.start(id));
+                    cluster.awaitReady(id);
+                    traffic.awaitMoreAcknowledged(2000);
+                }
             }
             assertThat(version(cluster)).isEqualTo(ClusterVersion.NEWEST - 1);
             cluster.run("raise-version", "--yes").succeeds();
@@ -64,29 +63,81 @@ class PreviousReleaseIT {
         }
     }
 
-    @Test
-    void clusterThatWasNeverRaisedOpensWholeWhenAllItsNodesAreUpgradedTogether() {
-        try (ProcessCluster cluster = foundedByPreviousRelease()) {
-            cluster.publish(1, "one\ntwo\n");
-            List<Entry> stream = cluster.replay();
-            cluster.kill(cluster.ids());
-            cluster.ids().forEach(cluster::start);
-            cluster.awaitHealthy();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeStaysOutOfAnEarlierReleasesUnraisedClusterWhichOpensWholeWhenUpgradedTogether(boolean runsPrevious)
+            throws IOException {
+        ProcessCluster planned = ProcessCluster.planned(3);
+        try (ProcessCluster cluster = EARLIER.in(planned, planned::foundOrClose)) {
+            List<Entry> stream = EARLIER.in(cluster, () -> {
+                cluster.publish(1, "one\ntwo\n");
+                return cluster.replay();
+            });
+            if (runsPrevious) {
+                EARLIER.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
+                cluster.kill(cluster.ids());
+                cluster.ids().forEach(id -> PREVIOUS.in(cluster, () -> cluster.start(id)));
+                cluster.awaitHealthy();
+            }
             cluster.node(0).terminate().succeeds();
-            cluster.start(0);
-            cluster.awaitReady(0);
+            Map<Path, Integer> files = cluster.hashesOfFiles(0);
 
-            assertThat(version(cluster)).isEqualTo(ClusterVersion.FIRST);
+            cluster.start(0).failsWith(1, "raise-version");
+
+            assertThat(cluster.hashesOfFiles(0)).isEqualTo(files);
+            cluster.upgradeTogether();
+            KeyChangesIT.restart(cluster, 0);
+            assertThat(version(cluster)).isEqualTo(runsPrevious ? 8 : ClusterVersion.FIRST);
             cluster.run("raise-version", "--yes", "--shut-out").succeeds();
             assertThat(version(cluster)).isEqualTo(ClusterVersion.NEWEST);
             assertThat(cluster.replay()).hasSize(2).isEqualTo(stream);
         }
     }
 
+    /** The node sees nobody at its start. The previous release must not take its datagrams for a raise. */
     @Test
-    void olderProgramsWorkThroughTheUpgradeAreListedAndAreThenShutOutWithASentence() {
+    void nodeThatStartedCutOffMakesNoUnraisedNodeRefuseVersionEight() throws IOException {
+        ProcessCluster planned = ProcessCluster.planned(3, "founding_version=8");
+        try (ProcessCluster cluster = PREVIOUS.in(planned, planned::foundOrClose)) {
+            cluster.publish(1, "one\n");
+            cluster.kill(cluster.ids());
+            cluster.start(0);
+            Run.until("it runs", () -> cluster.node(0).stdout().contains("runs at"));
+            List.of(1, 2).forEach(id -> PREVIOUS.in(cluster, () -> cluster.start(id)));
+            cluster.awaitHealthy();
+            forgetFoundingVersion(cluster);
+
+            Run older =
+                    EARLIER.in(cluster, () -> cluster.run("sub", "--json", "--from=start", "--via=udp", "--node=1"));
+
+            assertThat(older.awaitJson(1)).hasSize(1);
+        }
+    }
+
+    @Test
+    void nodeWhoseLogIsRaisedStartsThoughAnEarlierReleaseAnswersAtItsPeersAddress() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            cluster.publish(1, "one\n");
+            cluster.kill(cluster.ids());
+            Run impostor =
+                    EARLIER.in(cluster, () -> cluster.run("node", "--id=1", "--data", cluster.folder.resolve("other")));
+            Run.until("it runs", () -> impostor.stdout().contains("runs at"));
+
+            cluster.start(0);
+
+            Run.until(
+                    "it runs or exits",
+                    () -> cluster.node(0).stdout().contains("runs at")
+                            || !cluster.node(0).process.isAlive());
+            assertThat(cluster.node(0).process.isAlive())
+                    .as(cluster.node(0)::stderr)
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void olderProgramsWorkThroughTheUpgradeAreListedAndReadersThenStopWithASentence() {
         try (ProcessCluster cluster = foundedByPreviousRelease()) {
-            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
             String oldRelay = "127.0.0.1:" + ProcessCluster.freePorts(1);
             String newRelay = "127.0.0.1:" + ProcessCluster.freePorts(1);
             Path gatewayKey = PREVIOUS.in(cluster, () -> cluster.addKey("old-gateway", "--role=publish", "--client=1"));
@@ -115,22 +166,19 @@ class PreviousReleaseIT {
             cluster.publish(2, "after the raise\n");
 
             newAtNewRelay.awaitJson(4);
-            gateway.type("too late\n").endInput();
-            assertThat(gateway.exitCode()).isOne();
-            assertThat(gateway.stdout() + gateway.stderr()).contains(SHUT_OUT);
+            gateway.type("a gateway reads no record, and so may go on\n").awaitJson(4);
             for (Run older : List.of(relay, oldReader, oldAtNewRelay)) {
                 Run.until("it says why", () -> older.stderr().contains(SHUT_OUT));
             }
             assertThat(List.of(oldReader, oldAtNewRelay, newAtOldRelay))
                     .allMatch(it -> it.json().size() == 3);
-            assertThat(cluster.replay()).hasSize(4);
+            assertThat(cluster.replay()).hasSize(5);
         }
     }
 
     @Test
     void oldRetriesOfEitherReleasesClientAreFoundByEitherReleasesNodes() {
         try (ProcessCluster cluster = foundedByPreviousRelease()) {
-            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
             String lines = Archives.lines(1, 8);
             Supplier<List<JsonNode>> send =
                     () -> cluster.pub(lines, "--client=1", "--seq=1", "--via=udp").succeeds().json().stream()
@@ -153,7 +201,6 @@ class PreviousReleaseIT {
     @Test
     void filteredReadersOfEitherReleaseAreServedByEitherReleasesNodes() {
         try (ProcessCluster cluster = foundedByPreviousRelease()) {
-            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
             Path oldKey = PREVIOUS.in(cluster, () -> cluster.addKey("range", "--role=subscribe", "--topic=0-99"));
             Path setKey = cluster.addKey("set", "--role=subscribe", "--topic=2,38");
             String lines = ("x".repeat(1000) + "\n").repeat(1500);
@@ -162,7 +209,6 @@ class PreviousReleaseIT {
                         .succeeds();
             }
             KeyChangesIT.restart(cluster, 0);
-            // More ranges than an older end takes.
             Stream<String> topics = IntStream.range(0, 20).mapToObj(half -> "--topic=" + 2 * half);
             List<String> flags = Stream.concat(topics, Stream.of("--via=udp", "--key=" + oldKey))
                     .toList();
@@ -172,52 +218,67 @@ class PreviousReleaseIT {
             List<Entry> wanted = read.apply(0);
             assertThat(wanted).hasSize(3000).isEqualTo(read.apply(1));
             assertThat(PREVIOUS.in(cluster, () -> read.apply(0))).isEqualTo(wanted);
-            cluster.run("sub", "--node=1", "--timeout=1s", "--key", setKey).failsWith(1, "read several ranges");
+            assertThat(cluster.replay("--node=1", "--key", setKey)).isEqualTo(wanted);
+        }
+    }
+
+    /** Node 0 is upgraded, and comes back with that folder. Node 1 is upgraded too, and node 2 is not. */
+    @ParameterizedTest
+    @ValueSource(strings = {"restored", "wiped", "old"})
+    void followerThatComesBackInTheMiddleOfTheUpgradeHarmsNobody(String folder, @TempDir Path backup)
+            throws IOException {
+        try (ProcessCluster cluster = foundedByPreviousRelease()) {
+            Run gateway = PREVIOUS.in(
+                    cluster, () -> cluster.run("pub", "--json", "--client=1", "--via=udp", "--timeout=60s"));
+            gateway.type("before\n").awaitJson(1);
+            KeyChangesIT.restart(cluster, 0, 1);
+            cluster.run("backup", "--to", backup).succeeds();
+            cluster.node(0).terminate().succeeds();
+            Path copy = cluster.folder.resolve("copy");
+            Files.move(cluster.data(0), copy);
+            cluster.forgetWitness(0);
+            gateway.type("meanwhile\n").awaitJson(2);
+
+            switch (folder) {
+                case "restored" -> BackupIT.restore(cluster, backup, 0).succeeds();
+                case "old" -> Files.move(copy, cluster.data(0));
+                default -> {}
+            }
+            cluster.start(0, folder.equals("old") ? new String[] {"--from-backup"} : new String[0]);
+            cluster.awaitHealthy();
+
+            cluster.node(1).terminate().succeeds();
+            gateway.type("after\n").awaitJson(3);
+            Run _ = PREVIOUS.in(cluster, () -> cluster.start(1));
+            cluster.awaitHealthy();
+            assertThat(version(cluster)).isEqualTo(ClusterVersion.NEWEST - 1);
+            assertThat(PREVIOUS.in(cluster, () -> cluster.replay("--via=udp")))
+                    .map(Entry::payload)
+                    .containsExactly("before", "meanwhile", "after");
         }
     }
 
     @Test
-    void readerThatIsTiedToAnOlderNodeIsToldWhyItCannotStartAtASequenceNumber() {
-        try (ProcessCluster cluster = foundedByPreviousRelease()) {
-            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
-            KeyChangesIT.restart(cluster, 0);
-
-            cluster.run("sub", "--via=udp", "--client=1", "--seq=1", "--node=1").failsWith(1, "before 0.3.0");
-        }
-    }
-
-    @Test
-    void restoreFromBeforeTheRaiseAdmitsOlderGatewaysOnlyIfAskedTo(@TempDir Path backup) {
-        try (ProcessCluster cluster = foundedByPreviousRelease()) {
-            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
+    void restoredClusterWhoseLogWasNeverRaisedRefusesProgramsThatDoNotEncrypt(@TempDir Path backup) throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "founding_version=8")) {
             cluster.publish(1, "one\n");
             cluster.run("backup", "--to", backup).succeeds();
-            Supplier<Run> olderGateway = () -> cluster.pub("two\n", "--client=1", "--via=udp");
-
             cluster.loseEveryDisk();
             BackupIT.restoreAndAcceptLoss(cluster, backup);
+            forgetFoundingVersion(cluster);
 
-            assertThat(version(cluster)).isEqualTo(ClusterVersion.NEWEST - 1);
-            Run refused = PREVIOUS.in(cluster, olderGateway);
+            Run refused = EARLIER.in(cluster, () -> cluster.pub("two\n", "--client=1", "--via=udp"));
+
             assertThat(refused.exitCode()).isOne();
             assertThat(refused.stdout() + refused.stderr()).contains(SHUT_OUT);
-
-            cluster.loseEveryDisk();
-            cluster.ids()
-                    .forEach(id -> BackupIT.restore(cluster, backup, id, "--allow-unencrypted")
-                            .succeeds());
-            BackupIT.acceptLoss(cluster);
-
-            PREVIOUS.in(cluster, olderGateway).succeeds();
+            assertThat(version(cluster)).isEqualTo(8);
         }
     }
 
-    /** This release puts a tag into each object's name. */
     @Test
     void eitherReleaseReadsAndExpiresTheOthersColdObjects(@TempDir Path cold) {
         ProcessCluster planned = ProcessCluster.planned(3, "cold_store=" + cold, SMALL_DISK);
         try (ProcessCluster cluster = PREVIOUS.in(planned, planned::foundOrClose)) {
-            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
             publish(cluster, 1, 6);
             KeyChangesIT.restart(cluster, 0, 1, 2);
             publish(cluster, 2, 20);
@@ -246,6 +307,11 @@ class PreviousReleaseIT {
         cluster.run("expire", "--before", segments << 20, "--yes").succeeds();
         Run.until("the store has expired that", () -> !Files.exists(last));
         return last;
+    }
+
+    /** Release 0.2.0 does not know that setting. */
+    private static void forgetFoundingVersion(ProcessCluster cluster) throws IOException {
+        Files.writeString(cluster.file, Files.readString(cluster.file).replaceAll("founding_version.*", ""));
     }
 
     private static Run read(ProcessCluster cluster, String choice) {

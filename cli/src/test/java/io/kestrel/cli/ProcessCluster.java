@@ -210,6 +210,13 @@ final class ProcessCluster implements AutoCloseable {
         ids.forEach(id -> nodes[id].close());
     }
 
+    /** Stops every node that runs, and then starts all as this release. */
+    void upgradeTogether() {
+        kill(ids());
+        ids().forEach(this::start);
+        awaitHealthy();
+    }
+
     /** Waits until a node has stopped by itself, because it is a member no longer. */
     void awaitRemoval(int id) {
         nodes[id].failsWith(Errors.FAILURE, "has been removed");
@@ -248,7 +255,18 @@ final class ProcessCluster implements AutoCloseable {
     }
 
     void awaitHealthy() {
-        await("a leader and every node in good standing", Operator.Answers::isHealthy);
+        if (OtherRelease.EARLIER.isChosenIn(this)) {
+            Run.until("that release's own tool to show every node in good standing", this::statusShowsHealth);
+        } else {
+            await("a leader and every node in good standing", Operator.Answers::isHealthy);
+        }
+    }
+
+    private boolean statusShowsHealth() {
+        Run status = run("status", "--json");
+        List<String> roles =
+                status.exitCode() == 0 ? status.json().getFirst().get("nodes").findValuesAsText("role") : List.of();
+        return roles.contains("leader") && List.of("leader", "follower").containsAll(roles);
     }
 
     Operator.Answers await(String what, Predicate<Operator.Answers> condition) {

@@ -7,7 +7,6 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -66,21 +65,6 @@ class SoupFeedIT {
             assertThat(rejectionOf("own", "M12", 106)).isEqualTo('S');
             assertThat(rejectionOf("own", "M13", 1)).isEqualTo('A');
             assertThat(rejectionOf("topic", "M12", 1)).isEqualTo('A');
-        }
-    }
-
-    @Test
-    void loginIsToldWhenEveryNodeIsTooOldForFeeds() throws IOException {
-        try (ProcessCluster cluster = ProcessCluster.planned(3)) {
-            OtherRelease.PREVIOUS.in(cluster, cluster::foundOrClose);
-            addUser(cluster, "own", "--client=" + CLIENT);
-            startRelay(cluster, 0);
-            cluster.publish(CLIENT, "first\n");
-
-            assertThat(whyRejected()).contains("before 0.3.0");
-
-            cluster.kill(List.of(0));
-            Run.until("it is told so with a node down too", () -> whyRejected().contains("before 0.3.0"));
         }
     }
 
@@ -171,14 +155,6 @@ class SoupFeedIT {
 
     private SoupClient logIn(int relay, String user, String session, long number) throws IOException {
         return new SoupClient(port + 2 * relay + 1, user, passwords.get(user), session, number);
-    }
-
-    private String whyRejected() {
-        try (Socket socket = SoupNumbersIT.logInAtOne(port + 1, "own", passwords.get("own"), "M12")) {
-            return SoupNumbersIT.firstDebugPacket(socket);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private char rejectionOf(String user, String session, long number) throws IOException {

@@ -1,6 +1,6 @@
 package io.kestrel.cli;
 
-import static io.kestrel.cli.OtherRelease.PREVIOUS;
+import static io.kestrel.cli.OtherRelease.EARLIER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.cluster.KeyRegister;
@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 
 /** No broker can write on another's topic, as an operator and a broker see it. */
 class WriteTopicsIT {
-    private static final String TOO_OLD = "its release cannot limit the topics that a key writes";
 
     @Test
     void brokersKeyWritesOnlyItsOwnTopicAlsoAfterAChangeOfTheNodesKey() {
@@ -113,25 +112,15 @@ class WriteTopicsIT {
     }
 
     @Test
-    void previousReleaseTurnsALimitedKeyAwayAndItsOwnKeysKeepTheirRights() {
-        PREVIOUS.jar();
-        ProcessCluster planned = ProcessCluster.planned(3);
-        try (ProcessCluster cluster = PREVIOUS.in(planned, planned::foundOrClose)) {
-            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
+    void keysOfAReleaseThatCouldNotLimitThemKeepTheirRights() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
             String[] rights = {"--role=publish-subscribe", "--client=600", "--topic=12"};
-            Path released = PREVIOUS.in(cluster, () -> cluster.addKey("released", rights));
+            Path released = EARLIER.in(cluster, () -> cluster.addKey("released", rights));
             Path limited = cluster.addKey("limited", rights);
-            String relay = "127.0.0.1:" + ProcessCluster.freePorts(2);
-            PREVIOUS.in(cluster, () -> cluster.run("relay", "--json", "--listen", relay))
-                    .awaitJson(1);
-
-            pub(cluster, "order", limited, "--timeout=2s").failsWith(1, TOO_OLD);
-            KeyChangesIT.restart(cluster, 0, 1, 2);
 
             pub(cluster, "own", limited, "--topic=600").succeeds();
+            pub(cluster, "fill", limited, "--topic=12").failsWith(1, "topic");
             pub(cluster, "fill", released, "--topic=12").succeeds();
-            cluster.run("sub", "--from=start", "--to-end", "--via=udp", "--relay", relay, "--key", limited)
-                    .failsWith(1, TOO_OLD);
         }
     }
 

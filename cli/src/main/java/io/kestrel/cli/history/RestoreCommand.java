@@ -97,16 +97,6 @@ public final class RestoreCommand implements Runnable {
             description = "The ID of the key that takes your backups, unless it is an admin key.")
     String signer;
 
-    /**
-     * Lets programs of the last release use a cluster that is restored from before its raise. Off, because their traffic is not
-     * encrypted. Turn it on if the cluster was lost in the middle of that upgrade. See journal/encrypted-datagrams.md.
-     */
-    @Option(
-            names = "--allow-unencrypted",
-            description =
-                    "If the source is from before the raise to version 9, admit programs of version 8, which do not encrypt.")
-    boolean allowsUnencrypted;
-
     @Mixin
     Output output;
 
@@ -172,7 +162,6 @@ public final class RestoreCommand implements Runnable {
             try (FolderDisk disk = new FolderDisk(data);
                     ProgressLine line = ProgressLine.alsoInLogs()) {
                 return new Restore(cluster, source, new SmallFiles(disk, host.memory(), cluster.id(), id))
-                        .allowingUnencrypted(allowsUnencrypted)
                         .run(
                                 first,
                                 kept,

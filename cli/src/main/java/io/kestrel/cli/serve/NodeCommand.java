@@ -102,17 +102,6 @@ public final class NodeCommand implements Runnable {
     boolean isFromBackup;
 
     /**
-     * Lets programs of the last release use a cluster that is restored from before its raise. Off, because their traffic
-     * is not encrypted. Turn it on if the cluster was lost in the middle of that upgrade. See
-     * journal/check-of-encryption-and-expiry.md.
-     */
-    @Option(
-            names = "--allow-unencrypted",
-            description = "If the folder is a backup from before the raise to version 9, admit programs of version 8,"
-                    + " which do not encrypt. Give it to every node.")
-    boolean allowsUnencrypted;
-
-    /**
      * Lets a copied folder count as the original. Off, because the node cannot tell a current copy from an old one.
      * Turn it on once, after moving the folder of a stopped node. See journal/copied-folders.md.
      */
@@ -217,7 +206,6 @@ public final class NodeCommand implements Runnable {
     public void run() {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
         mode = isFromBackup ? mode.fromBackup() : wasMoved ? mode.moved() : mode;
-        mode = allowsUnencrypted ? mode.allowingUnencrypted() : mode;
         mode = (trustUnsigned ? mode.trustingUnsigned() : mode).withVoters(voters);
         Cluster listed = clusterWithThisNode();
         Cluster cluster = ClusterFile.forNode(listed, id);
@@ -227,7 +215,7 @@ public final class NodeCommand implements Runnable {
                 cluster.peerAddress(id), () -> HostNames.SYSTEM.current(listed.peerAddress(id)), addresses.isOwn());
         Key key = options.nodeKey(keyFile);
         if (!isFreshlyFormatted()) {
-            UpgradeCheck.requireJoinable(cluster, key);
+            UpgradeCheck.requireJoinable(cluster, key, data);
         }
         LossRecords records = new LossRecords(
                 options.file(), data, id, cluster.settings().cold().exists());

@@ -6,18 +6,11 @@ import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Section;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /** The {@link ClusterVersion} in this log. */
 public final class LoggedVersion extends LoggedValue<Integer> {
-    private IntConsumer listener = _ -> {};
-
-    /** The listener hears of each version as soon as the log holds it, and so before any later byte can be sent to anyone. */
-    public void tellOfEach(IntConsumer newListener) {
-        listener = newListener;
-    }
 
     /** The version whose mandatory records, sections, messages and files may be used. A raise counts only once it is committed. */
     public int inForce() {
@@ -27,12 +20,12 @@ public final class LoggedVersion extends LoggedValue<Integer> {
     /** For the leader that is about to write position 0, whose checkpoint then states the version. */
     public void found(int version) {
         clear();
-        onVersion(version, 0);
+        onValue(version, 0);
     }
 
     /** For a leader. */
     public void append(Appender appender, int version) {
-        onVersion(version, appender.claim(Frame.CLUSTER_VERSION, 0, version, 0));
+        onValue(version, appender.claim(Frame.CLUSTER_VERSION, 0, version, 0));
     }
 
     @Override
@@ -43,7 +36,7 @@ public final class LoggedVersion extends LoggedValue<Integer> {
     @Override
     public void apply(Batch record) {
         if (record.type() == Frame.CLUSTER_VERSION) {
-            onVersion((int) record.seq(), record.framePosition());
+            onValue((int) record.seq(), record.framePosition());
         } else if (record.type() == Frame.CHECKPOINT && record.position() == 0) {
             // Until the first checkpoint is committed, another leader may replace it.
             clear();
@@ -66,12 +59,6 @@ public final class LoggedVersion extends LoggedValue<Integer> {
 
     @Override
     Integer read(DirectBuffer buffer, int offset, int bytes) {
-        listener.accept(buffer.getInt(offset));
         return buffer.getInt(offset);
-    }
-
-    private void onVersion(int version, long position) {
-        listener.accept(version);
-        onValue(version, position);
     }
 }

@@ -39,9 +39,7 @@ public record Checkpoint(int version, int segmentBytes, long clusterId, long com
         int version = version(checkpoint);
         if (version == VERSION) {
             // The version comes first, as it explains any unknown section.
-            int body = Section.CLUSTER_VERSION.find(checkpoint);
-            ClusterVersion.requireReadable(
-                    body < 0 ? ClusterVersion.FIRST : checkpoint.buffer().getInt(body));
+            ClusterVersion.requireReadable(ClusterVersion.statedBy(checkpoint));
             Section.requireMandatoryOnesKnown(checkpoint);
         } else if (version != FIRST_VERSION) {
             throw new UnknownFormatException("a checkpoint of file format " + version, checkpoint.framePosition());

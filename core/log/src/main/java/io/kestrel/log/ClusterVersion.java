@@ -17,6 +17,15 @@ public final class ClusterVersion {
 
     private ClusterVersion() {}
 
+    /** The version that the batch's current frame states, or 0 if it is neither a checkpoint nor a raise. */
+    public static long statedBy(Batch frame) {
+        if (frame.type() != Frame.CHECKPOINT) {
+            return frame.type() == Frame.CLUSTER_VERSION ? frame.seq() : 0;
+        }
+        int body = Checkpoint.version(frame) == Checkpoint.FIRST_VERSION ? -1 : Section.CLUSTER_VERSION.find(frame);
+        return body < 0 ? FIRST : frame.buffer().getInt(body);
+    }
+
     static void requireReadable(long version) {
         if (version > NEWEST) {
             throw new UnknownFormatException("The cluster's version has been raised to " + version

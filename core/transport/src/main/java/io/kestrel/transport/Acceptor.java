@@ -158,7 +158,7 @@ public final class Acceptor {
                                     ? Address.port(socket.address())
                                     : sessions.assignPort(grant, hello.gateway()))
                     .windowBytes(sessions.windowBytes());
-            wire.reply(socket, from, helloKey);
+            wire.send(socket, from, helloKey);
         }
         return true;
     }
@@ -168,7 +168,8 @@ public final class Acceptor {
         boolean isProbe = VersionProbe.isProbe(datagram, offset, length);
         if (isProbe) {
             wire.begin(versions).nonce(VersionProbe.nonceOf(datagram, offset));
-            wire.send(socket, from, hintKey, Encryption.SINCE_VERSION);
+            wire.requireVersion(VersionRange.CURRENT.oldest());
+            wire.send(socket, from, hintKey);
         }
         return isProbe;
     }
@@ -200,7 +201,7 @@ public final class Acceptor {
                     from,
                     wire.agreeOn(hello.datagramBytes()),
                     wire.commonVersion(),
-                    SessionKey.ofSession(wire, secret, wire.commonVersion(), true));
+                    SessionKey.ofSession(wire, secret, true));
             boolean isAdmitted = hello.tunnel() == TunnelRegion.UNNAMED
                     ? sessions.admit(session, hello.shared() != 0, nowNs)
                     : sessions.admitThroughRelay(session, hello.tunnel(), nowNs);
@@ -218,7 +219,7 @@ public final class Acceptor {
                 .datagramBytes(session.datagramBytes())
                 .pass(sessions.passFor(grant))
                 .segmentBytes(sessions.segmentBytes());
-        wire.reply(socket, from, helloKey);
+        wire.send(socket, from, helloKey);
     }
 
     private long cookie(long from, long period) {
@@ -236,6 +237,6 @@ public final class Acceptor {
                 .reason(rejection.ordinal())
                 .attempt(hello.attempt())
                 .fullEpoch(rejection == Rejection.FULL ? sessions.fullEpoch() : 0);
-        wire.reply(socket, from, key);
+        wire.send(socket, from, key);
     }
 }

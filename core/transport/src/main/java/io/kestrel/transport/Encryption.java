@@ -1,20 +1,17 @@
 package io.kestrel.transport;
 
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/**
- * One program's cipher, and whether that program may still use the {@link PacketMac} of version 8. That changes one way only:
- * once encryption is required, none of the program's threads sends or accepts such a datagram again. For any thread.
- */
+/** One program's cipher, and its source of salts. For any thread. */
 public final class Encryption {
-    /** The first wire version that encrypts. Two ends that speak it always do so, and a cluster at this version refuses all others. */
-    public static final int SINCE_VERSION = 9;
+    /** The first wire version that encrypts. */
+    private static final int SINCE_VERSION = 9;
 
     final Supplier<AesGcm> ciphers;
     final LongSupplier entropy;
-    private volatile boolean isRequired;
-    private volatile boolean expectsOlderEnds;
+    private volatile IntSupplier clusterVersion = () -> SINCE_VERSION;
 
     /** @param entropy for salts, which must never repeat; it must be safe for any thread */
     public Encryption(Supplier<AesGcm> ciphers, LongSupplier entropy) {
@@ -22,23 +19,17 @@ public final class Encryption {
         this.entropy = entropy;
     }
 
-    /** The cluster has reached that version. */
-    public void onClusterVersion(int version) {
-        if (version >= SINCE_VERSION && !isRequired) {
-            isRequired = true;
-        }
+    /** For a node or a relay, before it sends anything. The supplier gives the version that its log has committed. */
+    public void followClusterVersion(IntSupplier committed) {
+        clusterVersion = committed;
     }
 
-    public boolean isRequired() {
-        return isRequired;
-    }
-
-    /** A key's holder has shown that the cluster may still have programs of version 8. */
-    void expectOlderEnds() {
-        expectsOlderEnds = true;
-    }
-
-    boolean expectsOlderEnds() {
-        return expectsOlderEnds;
+    /**
+     * The {@code minVersion} for the header of a program whose oldest version is that. Release 0.3.0 takes a 9 from a node or a
+     * relay for proof of a raise, and then shuts out its neighbours of version 8 for good. So until the log has committed that
+     * raise, the header says 8. This changes nothing of what this program encrypts or accepts.
+     */
+    int minVersion(int oldest) {
+        return clusterVersion.getAsInt() < SINCE_VERSION ? SINCE_VERSION - 1 : oldest;
     }
 }

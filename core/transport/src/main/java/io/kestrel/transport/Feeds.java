@@ -24,9 +24,6 @@ public final class Feeds {
     /** The source is a node that has met no majority since its start, so its folder may be of a stream or history that was given up. */
     public static final int UNCONFIRMED = 128;
 
-    /** The first wire version in which a feed answers a request for a seat in a sweep. */
-    public static final int SWEEP_VERSION = 9;
-
     /** How many of the relays that a stream has come through an offer names. */
     public static final int MAX_HOPS = 8;
 

@@ -15,8 +15,6 @@ import java.util.stream.Stream;
  * parts that it lacks, so the reader keeps no state.
  */
 public final class FilterTransfer {
-    /** An earlier feed takes one part and asks for none, and an earlier reader's window counts positions. */
-    public static final int SINCE_VERSION = 9;
 
     public static final int PART_RANGES = 30;
 
@@ -41,9 +39,8 @@ public final class FilterTransfer {
     /** Sends a burst of parts, from that one on. */
     public static void send(Filter filter, int firstPart, Session session, Wire wire, Socket socket) {
         ReadLimit limit = session.grant().readLimit();
-        boolean isWhole = session.version() >= SINCE_VERSION;
-        Ranges topics = isWhole ? filter.topics() : widen(filter.topics());
-        Ranges clients = isWhole ? filter.clients() : widen(filter.clients());
+        Ranges topics = filter.topics();
+        Ranges clients = filter.clients();
         Ranges keyTopics = limit.hasDigest() ? limit.topics() : Ranges.NONE;
         long[] bounds = Stream.of(topics, clients, keyTopics)
                 .flatMapToLong(ranges -> Arrays.stream(ranges.bounds()))
@@ -51,7 +48,6 @@ public final class FilterTransfer {
         for (int part = Math.max(0, firstPart); part < Math.min(partsOf(bounds), firstPart + BURST_PARTS); part++) {
             wire.begin(new ReaderFilterEncoder())
                     .session(session.id())
-                    .topicRangesBeforeParts((byte) topics.count())
                     .passesEvents(Wire.flag(filter.passesEvents()))
                     .part(part)
                     .topicRanges(topics.count())
@@ -70,10 +66,9 @@ public final class FilterTransfer {
         if (!wire.read(head)) {
             return null;
         }
-        boolean hasParts = head.actingVersion() >= SINCE_VERSION;
-        int topics = hasParts ? head.topicRanges() : head.topicRangesBeforeParts();
-        int clients = hasParts ? head.clientRanges() : wire.restBytes() / (2 * Long.BYTES) - topics;
-        int keyTopics = hasParts ? head.keyRanges() : 0;
+        int topics = head.topicRanges();
+        int clients = head.clientRanges();
+        int keyTopics = head.keyRanges();
         return Stream.of(topics, clients, keyTopics).allMatch(count -> count >= 0 && count <= Filter.MAX_RANGES)
                 ? new FilterTransfer(topics, clients, keyTopics, head.passesEvents() != 0)
                 : null;
@@ -98,7 +93,7 @@ public final class FilterTransfer {
     /** Takes the open datagram, and returns false if it is no part of this filter. */
     public boolean take(Wire wire) {
         ReaderFilterDecoder head = new ReaderFilterDecoder();
-        int part = wire.read(head) && head.actingVersion() >= SINCE_VERSION ? head.part() : 0;
+        int part = wire.read(head) ? head.part() : 0;
         int count = Math.min(PART_BOUNDS, bounds.length - part * PART_BOUNDS);
         if (count < 0 || wire.restBytes() != count * Long.BYTES) {
             return false;
@@ -135,15 +130,5 @@ public final class FilterTransfer {
 
     private static int partsOf(long[] bounds) {
         return Math.max(1, Math.ceilDiv(bounds.length, PART_BOUNDS));
-    }
-
-    /** For an earlier feed, the last range that fits half a part is stretched over any others. The reader drops the surplus. */
-    private static Ranges widen(Ranges ranges) {
-        if (ranges.count() <= PART_RANGES / 2) {
-            return ranges;
-        }
-        long[] bounds = Arrays.copyOf(ranges.bounds(), PART_RANGES);
-        bounds[PART_RANGES - 1] = ranges.last(ranges.count() - 1);
-        return Ranges.ofBounds(bounds);
     }
 }

@@ -52,11 +52,6 @@ public record Grant(
         return new Grant(newKeyId, role, firstClient, lastClient, limit, writeLimit);
     }
 
-    /** Whether a server of that version accepts the key. An older one derives another secret, and so fails closed. */
-    public boolean isKnownTo(int wireVersion) {
-        return wireVersion >= FilterTransfer.SINCE_VERSION || !(writeLimit.isLimited() || readLimit.hasDigest());
-    }
-
     public boolean mayPublish() {
         return role == Role.PUBLISH || role == Role.PUBLISH_SUBSCRIBE || role == Role.ADMIN;
     }

@@ -19,9 +19,6 @@ public final class Handshake {
 
     private static final long MAX_COOKIE_NS = TimeUnit.SECONDS.toNanos(8);
 
-    /** As many as a server that is paused for 40 s finds waiting. */
-    private static final int MAX_QUEUED_HELLOS = 256;
-
     public final AnswerTime answerTime = new AnswerTime();
 
     private final long id;
@@ -56,12 +53,6 @@ public final class Handshake {
     private boolean isGatewayLate;
 
     private int fullEpoch;
-
-    /** Since the last Hello, the server has seemed to be of version 8. Anyone could have made it seem so. */
-    private boolean seemsOlder;
-
-    /** How many of the rejections to come may answer a Hello that a server of version 8 cannot verify. */
-    private int unansweredNewHellos;
 
     public Handshake(long id, Key key, Secret proof, long server, Wire wire, Socket socket) {
         this.id = id;
@@ -222,9 +213,7 @@ public final class Handshake {
                 .tunnel(tunnelName)
                 .pass(pass);
         wire.out().putBytes(wire.extend(ticket.length), ticket);
-        wire.send(socket, target, helloKey, seemsOlder ? VersionRange.CURRENT.oldest() : Encryption.SINCE_VERSION);
-        unansweredNewHellos = Math.min(MAX_QUEUED_HELLOS, unansweredNewHellos + (seemsOlder ? 0 : 1));
-        seemsOlder = false;
+        wire.send(socket, target, helloKey);
         probe.onRequest(wire, nowNs);
         answerTime.onAsked(nowNs);
         long backoffNs = Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
@@ -237,19 +226,11 @@ public final class Handshake {
             return null;
         }
         probe.onUnderstood();
-        seemsOlder |= wire.commonVersion() < Encryption.SINCE_VERSION;
         if (type == RejectDecoder.TEMPLATE_ID && wire.read(reject)) {
             Rejection claimed = Rejection.of(reject.reason());
-            if (claimed == Rejection.BAD_KEY && seemsOlder && unansweredNewHellos > 0) {
-                // Version 8 takes the HMAC for a wrong key's tag. The session's form follows from the Welcome alone.
-                unansweredNewHellos--;
-                dueNs = nowNs;
-                return null;
-            }
             boolean counts =
                     claimed == Rejection.REVOKED ? wire.authenticate(helloKey) : rejection != Rejection.REVOKED;
             rejection = counts && claimed != null ? claimed : rejection;
-            noteIfServerIsTooOld();
             if (claimed == Rejection.FULL && reject.attempt() == attempt && wire.authenticate(helloKey)) {
                 onFull(nowNs);
             }
@@ -263,8 +244,6 @@ public final class Handshake {
                 running = false;
                 rejection = null;
                 fullEpoch = 0;
-                unansweredNewHellos = 0;
-                wire.heedVersions();
                 Secret secret = Session.secretOf(proof, id, attempt, welcome.nonce());
                 return new Session(
                         id,
@@ -274,17 +253,10 @@ public final class Handshake {
                         target,
                         wire.agreeOn(welcome.datagramBytes()),
                         wire.commonVersion(),
-                        SessionKey.ofSession(wire, secret, wire.commonVersion(), false));
+                        SessionKey.ofSession(wire, secret, false));
             }
         }
         return null;
-    }
-
-    /** Takes the open datagram, which turns a Hello away. Its version may show that the server cannot know this key. */
-    public void noteIfServerIsTooOld() {
-        if (rejection != Rejection.REVOKED && !key.grant().isKnownTo(wire.commonVersion())) {
-            rejection = Rejection.OLDER_RELEASE;
-        }
     }
 
     /** Just after {@link #onDatagram} has returned a session: whether the server took up the shared memory. */

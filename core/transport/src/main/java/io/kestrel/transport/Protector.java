@@ -26,11 +26,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  *   <li>Under a {@link SharedKey} it is encrypted likewise, and its sender's salt follows the tag.
  *   <li>A message that only opens an exchange is readable, and has an HMAC. It holds nothing of the stream, relays route it
  *       without a key, and its receiver can answer without keeping a number.
- *   <li>With an end of version 8, a datagram is readable, and has the tag of a {@link PacketMac}.
  * </ul>
  */
 final class Protector {
-    /** The header ends with 48 bits: a flag that is clear under the old tag, and below it the packet number. */
+    /** The header ends with 48 bits: a flag that releases before 0.3.0 left clear, and below it the packet number. */
     private static final int LAST_HEADER_WORD = Wire.HEADER_BYTES - Long.BYTES;
 
     private static final int NUMBER_SHIFT = Long.SIZE - Encryptor.NUMBER_BITS - 1;
@@ -52,7 +51,6 @@ final class Protector {
 
     final Encryption encryption;
     private final TrafficKeys sharedKeys;
-    private final PacketMac.Scratch scratch = new PacketMac.Scratch();
 
     /** Null until it is needed. */
     private Encryptor salted;
@@ -65,11 +63,12 @@ final class Protector {
     }
 
     static void markAsProtected(MutableDirectBuffer datagram, long number) {
-        putMark(datagram, FLAG | number);
+        long minVersion = datagram.getLong(LAST_HEADER_WORD) & ((1L << NUMBER_SHIFT) - 1);
+        datagram.putLong(LAST_HEADER_WORD, minVersion | (FLAG | number) << NUMBER_SHIFT);
     }
 
-    static boolean hasOldTag(DirectBuffer datagram, int offset) {
-        return datagram.getLong(offset + LAST_HEADER_WORD) >= 0;
+    static boolean isProtected(DirectBuffer datagram, int offset) {
+        return datagram.getLong(offset + LAST_HEADER_WORD) < 0;
     }
 
     static long numberOf(DirectBuffer datagram, int offset) {
@@ -117,16 +116,7 @@ final class Protector {
         return salted;
     }
 
-    /** Each of these three leaves the datagram in {@link #finished}, and returns its whole length. */
-    int protect(UnsafeBuffer datagram, int length, PacketMac oldTag) {
-        putMark(datagram, 0);
-        oldTag.tag(datagram, 0, length, scratch);
-        finished.putBytes(0, datagram, 0, length);
-        finished.putLong(length, scratch.tagWord(0));
-        finished.putLong(length + Long.BYTES, scratch.tagWord(1));
-        return length + TAG_BYTES;
-    }
-
+    /** Each of these two leaves the datagram in {@link #finished}, and returns its whole length. */
     int protect(UnsafeBuffer datagram, int length, SessionKey key) {
         key.encryptor.encrypt(key.sending, datagram, FIRST_WORD_END, length, finished);
         return length + TAG_BYTES;
@@ -144,20 +134,12 @@ final class Protector {
         return length + TAG_BYTES;
     }
 
-    /** In these three, {@code length} is the datagram's whole length. */
-    boolean verify(DirectBuffer datagram, int offset, int length, PacketMac oldTag) {
-        oldTag.tag(datagram, offset, length - TAG_BYTES, scratch);
-        return hasTag(datagram, offset + length, scratch.tagWord(0), scratch.tagWord(1));
-    }
-
+    /** In these two, {@code length} is the datagram's whole length. */
     boolean verify(DirectBuffer datagram, int offset, int length, SessionKey key) {
         return decrypt(key.receivingKeys, key.receiving, 0, datagram, offset, FIRST_WORD_END, length - TAG_BYTES);
     }
 
     boolean verify(DirectBuffer datagram, int offset, int length, int type, SharedKey key) {
-        if (hasOldTag(datagram, offset)) {
-            return verify(datagram, offset, length, key.oldTag());
-        }
         if (isSecret(type)) {
             long salt = datagram.getLong(offset + length - Wire.SALT_BYTES);
             int end = length - Wire.SALT_BYTES - TAG_BYTES;
@@ -182,10 +164,5 @@ final class Protector {
     /** It takes the same time wherever the two differ. */
     private static boolean hasTag(DirectBuffer datagram, int end, long first, long second) {
         return (first ^ datagram.getLong(end - TAG_BYTES) | second ^ datagram.getLong(end - Long.BYTES)) == 0;
-    }
-
-    private static void putMark(MutableDirectBuffer datagram, long mark) {
-        long minVersion = datagram.getLong(LAST_HEADER_WORD) & ((1L << NUMBER_SHIFT) - 1);
-        datagram.putLong(LAST_HEADER_WORD, minVersion | mark << NUMBER_SHIFT);
     }
 }

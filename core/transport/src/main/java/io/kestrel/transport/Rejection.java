@@ -10,9 +10,6 @@ public enum Rejection {
     OUT_OF_TOUCH(
             "it is out of touch with a leader, and cannot tell whether this key has been revoked; check `kestrel status`, as until then only an admin key can read, and only from a node"),
     RELAY_REVOKED("it is a relay whose own key has been revoked; ask the operator to give it a new one"),
-    /** Never sent: a client infers it when a server turns away a key that is {@linkplain Grant#isKnownTo too new} for it. */
-    OLDER_RELEASE(
-            "its release cannot limit the topics that a key writes, or let it read several ranges, so it accepts no such key; upgrade it, or until then use a key made with `--write all` and one `--topic`"),
     /** Never sent in a handshake: a feed says it in its offers. */
     NO_ROOM_FOR_FILTER(
             "the large filters of this key, or of many keys, have taken its room for them; close some of those subscribers, or spread them over more relays");

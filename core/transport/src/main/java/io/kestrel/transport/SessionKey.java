@@ -11,17 +11,13 @@ public final class SessionKey {
     /** The last generation's datagrams may be overtaken by the next one's. */
     private static final int KEPT_GENERATIONS = 2;
 
-    /** Null unless the other end is of version 8. */
-    final PacketMac oldTag;
-
     final Secret sending;
     final Encryptor encryptor;
     final Secret receiving;
     final TrafficKeys receivingKeys;
     final ReplayWindow window;
 
-    private SessionKey(Wire wire, Secret secret, int version, boolean isServer, long firstReceived) {
-        this.oldTag = version < Encryption.SINCE_VERSION ? new PacketMac(secret) : null;
+    private SessionKey(Wire wire, Secret secret, boolean isServer, long firstReceived) {
         this.sending = secret.derive(isServer ? "from server" : "from client");
         this.encryptor = Encryptor.ofSoleSender(wire.encryption());
         this.receiving = secret.derive(isServer ? "from client" : "from server");
@@ -30,22 +26,18 @@ public final class SessionKey {
     }
 
     /** The secret must be new, and each end may make only one key from it. */
-    static SessionKey ofSession(Wire wire, Secret secret, int version, boolean isServer) {
-        return new SessionKey(wire, secret, version, isServer, 0);
+    static SessionKey ofSession(Wire wire, Secret secret, boolean isServer) {
+        return new SessionKey(wire, secret, isServer, 0);
     }
 
     /** For the only sender to a multicast group, who has just drawn that secret. */
-    public static SessionKey ofGroupSender(Wire wire, Secret secret, int version) {
-        return new SessionKey(wire, secret, version, true, 0);
+    public static SessionKey ofGroupSender(Wire wire, Secret secret) {
+        return new SessionKey(wire, secret, true, 0);
     }
 
     /** For a member of a multicast group, which never sends to it, and takes no datagram from before that number. */
-    public static SessionKey ofGroupMember(Wire wire, Secret secret, int version, long firstNumber) {
-        return new SessionKey(wire, secret, version, false, firstNumber);
-    }
-
-    public boolean encrypts() {
-        return oldTag == null;
+    public static SessionKey ofGroupMember(Wire wire, Secret secret, long firstNumber) {
+        return new SessionKey(wire, secret, false, firstNumber);
     }
 
     /** The packet number of this end's next datagram. */

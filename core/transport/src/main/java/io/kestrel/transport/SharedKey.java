@@ -13,8 +13,6 @@ public final class SharedKey {
     /** Whether the last datagram was under the alternative, which is then tried first. */
     boolean expectsAlternative;
 
-    private PacketMac oldTag;
-
     public SharedKey(Secret secret) {
         this(secret, null);
     }
@@ -22,10 +20,5 @@ public final class SharedKey {
     SharedKey(Secret secret, SharedKey alternative) {
         this.secret = secret;
         this.alternative = alternative;
-    }
-
-    PacketMac oldTag() {
-        oldTag = oldTag == null ? new PacketMac(secret) : oldTag;
-        return oldTag;
     }
 }

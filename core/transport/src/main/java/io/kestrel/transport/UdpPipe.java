@@ -17,10 +17,8 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     private static final int PROBE = 2;
     /** The sender has heard nothing since its last probe. */
     private static final int UNANSWERED = 4;
-    /** The piece answers a probe. Before that version, any piece without bytes may. */
+    /** The piece answers a probe. */
     private static final int ANSWER = 8;
-
-    private static final int ANSWER_SINCE_VERSION = 9;
 
     private static final int BURST_BYTES = 64 << 10;
     /** A run of datagrams crosses the kernel as one. So the longer the pace, the longer the run that need not wait for it: by a datagram for each of these. */
@@ -118,7 +116,7 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
 
     /** Just after {@link #onPiece}: whether a probe caused that piece. Any other may have been on its way already, or follow a lost probe. */
     public boolean wasAnswerToProbe() {
-        return session.version() < ANSWER_SINCE_VERSION ? wire.restBytes() == 0 : (decoder.flags() & ANSWER) != 0;
+        return (decoder.flags() & ANSWER) != 0;
     }
 
     /** When the other end last showed that it hears this one, and that what it sends gets through. */

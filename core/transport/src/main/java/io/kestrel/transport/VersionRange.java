@@ -9,7 +9,7 @@ public record VersionRange(int oldest, int newest) {
     public static final int FIRST_WITH_RANGE = 7;
 
     /** What this build speaks. */
-    public static final VersionRange CURRENT = new VersionRange(8, MessageHeaderDecoder.SCHEMA_VERSION);
+    public static final VersionRange CURRENT = new VersionRange(9, MessageHeaderDecoder.SCHEMA_VERSION);
 
     /** The shortest header, one word, and a tag. */
     private static final int MIN_DATAGRAM_BYTES = 32;

@@ -3,7 +3,6 @@ package io.kestrel.transport;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.MessageHeaderEncoder;
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,7 +23,7 @@ public final class Wire {
     public static final int TAG_BYTES = AesGcm.TAG_BYTES;
     /** What an encrypted datagram under a {@link SharedKey} has after its tag. */
     public static final int SALT_BYTES = Long.BYTES;
-    /** Between nodes, a datagram has the challenge that it echoes, and a salt or else a number. */
+    /** Between nodes, a datagram has the challenge that it echoes, and a salt. */
     public static final int TRAILER_BYTES = 2 * Long.BYTES;
 
     public static final int IP_AND_UDP_HEADER_BYTES = 28;
@@ -35,9 +34,6 @@ public final class Wire {
     public static final int USUAL_DATAGRAM_BYTES = 1472;
 
     private static final byte[] ZEROS = new byte[USUAL_DATAGRAM_BYTES];
-
-    /** A tool that has heard nothing for so long may be asking nodes of version 8. */
-    private static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final VersionRange versions;
     private final int datagramBytes;
@@ -61,7 +57,6 @@ public final class Wire {
     private SessionKey acceptedBy;
 
     private boolean isReplay;
-    private long askingSinceNs = Long.MAX_VALUE;
     /** Holds the block of an older sender, filled up with zeros. Null until one has come. */
     private UnsafeBuffer widenedBlock;
 
@@ -100,11 +95,6 @@ public final class Wire {
         return protector.encryption;
     }
 
-    /** The oldest version that this end speaks now. */
-    public int oldestVersion() {
-        return encryption().isRequired() ? Math.max(versions.oldest(), Encryption.SINCE_VERSION) : versions.oldest();
-    }
-
     public int datagramBytes() {
         return datagramBytes;
     }
@@ -122,7 +112,7 @@ public final class Wire {
                 .templateId(encoder.sbeTemplateId())
                 .schemaId(MessageHeaderEncoder.SCHEMA_ID)
                 .version(versions.newest())
-                .minVersion(oldestVersion());
+                .minVersion(encryption().minVersion(versions.oldest()));
         // A copy takes a few instructions, whereas setMemory loops.
         out.putBytes(HEADER_BYTES, ZEROS, 0, encoder.sbeBlockLength());
         encoder.wrap(out, HEADER_BYTES);
@@ -135,7 +125,7 @@ public final class Wire {
      * reader refuses it instead of skipping that part. A sender first makes sure that it has agreed on the version with the reader.
      */
     public void requireVersion(int version) {
-        headerOut.minVersion(Math.max(version, oldestVersion()));
+        headerOut.minVersion(Math.max(version, versions.oldest()));
     }
 
     /** How many trailing bytes still fit. */
@@ -165,85 +155,23 @@ public final class Wire {
 
     /** Sends the datagram that has been begun. Like every method that sends, this leaves it as it is, to be sent again. */
     public void send(Socket socket, long to, SessionKey key) {
-        if (key.encrypts()) {
-            socket.send(to, protector.finished, 0, protector.protect(out, outBytes, key));
-        } else {
-            sendWithOldTag(socket, to, key.oldTag);
-        }
+        socket.send(to, protector.finished, 0, protector.protect(out, outBytes, key));
     }
 
-    /** To an end with which that version has been agreed. */
-    public void send(Socket socket, long to, SharedKey key, int version) {
-        if (Math.min(version, versions.newest()) >= Encryption.SINCE_VERSION) {
-            socket.send(to, protector.finished, 0, protector.protect(out, outBytes, typeOut(), key));
-        } else {
-            sendWithOldTag(socket, to, key.oldTag());
-        }
-    }
-
-    /** Answers the open datagram. */
-    public void reply(Socket socket, long to, SharedKey key) {
-        send(socket, to, key, commonVersion());
+    public void send(Socket socket, long to, SharedKey key) {
+        socket.send(to, protector.finished, 0, protector.protect(out, outBytes, typeOut(), key));
     }
 
     /** With a trailer. */
-    public void sendToPeer(Socket socket, long to, SharedKey key, int version, long echo) {
-        int bytes = outBytes;
-        if (version < Encryption.SINCE_VERSION) {
-            out.putLong(
-                    extend(Long.BYTES),
-                    protector.salted().salt + protector.salted().take());
-        }
+    public void sendToPeer(Socket socket, long to, SharedKey key, long echo) {
         out.putLong(extend(Long.BYTES), echo);
-        send(socket, to, key, version);
-        outBytes = bytes;
+        send(socket, to, key);
+        outBytes -= Long.BYTES;
     }
 
     /** Numbers what it sends to peers from a new random start. */
     public void renumber(RandomGenerator random) {
         protector.useSalt(random.nextLong());
-    }
-
-    /** To a node of unknown version. While the cluster is known to admit version 8, a copy goes under the old tag. */
-    public void request(Socket socket, long to, SharedKey key) {
-        if (encryption().expectsOlderEnds()) {
-            sendCopyWithOldTag(socket, to, key);
-        }
-        send(socket, to, key, versions.newest());
-    }
-
-    /**
-     * As the other {@code request}, for a program that may have heard from no node yet. Anyone can cause silence, so the copy
-     * that silence draws has zeros for all that is secret. An authentic answer to that shows the cluster's version.
-     */
-    public void request(Socket socket, long to, SharedKey key, long nowNs) {
-        request(socket, to, key);
-        askingSinceNs = Math.min(askingSinceNs, nowNs);
-        if (nowNs - askingSinceNs >= SILENCE_NS
-                && !encryption().expectsOlderEnds()
-                && !encryption().isRequired()) {
-            int from = Protector.isSecret(typeOut()) ? Protector.clearBytes(typeOut()) : outBytes;
-            byte[] secret = new byte[outBytes - from];
-            out.getBytes(from, secret);
-            out.setMemory(from, secret.length, (byte) 0);
-            sendCopyWithOldTag(socket, to, key);
-            out.putBytes(from, secret);
-        }
-    }
-
-    /** Zeros stand in for a salt, as an encrypted answer may be no longer than its request. */
-    private void sendCopyWithOldTag(Socket socket, long to, SharedKey key) {
-        int padding = Protector.isSecret(typeOut()) ? SALT_BYTES : 0;
-        out.setMemory(extend(padding), padding, (byte) 0);
-        sendWithOldTag(socket, to, key.oldTag());
-        outBytes -= padding;
-    }
-
-    /** The only way by which a readable datagram of the stream leaves. */
-    private void sendWithOldTag(Socket socket, long to, PacketMac oldTag) {
-        if (!encryption().isRequired()) {
-            socket.send(to, protector.finished, 0, protector.protect(out, outBytes, oldTag));
-        }
     }
 
     private int typeOut() {
@@ -257,9 +185,9 @@ public final class Wire {
         }
         headerIn.wrap(buffer, offset);
         if (headerIn.schemaId() != MessageHeaderDecoder.SCHEMA_ID
-                || headerIn.version() < oldestVersion()
+                || headerIn.version() < versions.oldest()
                 || headerIn.minVersion() > versions.newest()
-                || (Protector.hasOldTag(buffer, offset) && encryption().isRequired())) {
+                || !Protector.isProtected(buffer, offset)) {
             return MALFORMED;
         }
         received = buffer;
@@ -345,7 +273,7 @@ public final class Wire {
     /** Verifies and decrypts the open datagram. Returns false if it is forged, or if that key has accepted it before. */
     public boolean authenticate(SessionKey key) {
         if (acceptedBy != key && peek(key)) {
-            isReplay = key.encrypts() && !key.window.accept(Protector.numberOf(received, receivedOffset));
+            isReplay = !key.window.accept(Protector.numberOf(received, receivedOffset));
             acceptedBy = isReplay ? null : key;
         }
         return acceptedBy == key;
@@ -358,10 +286,7 @@ public final class Wire {
 
     /** As {@link #authenticate}, but it neither looks for a replay nor keeps the datagram from being accepted later. */
     public boolean peek(SessionKey key) {
-        if (Protector.hasOldTag(received, receivedOffset)) {
-            return !key.encrypts() && protector.verify(received, receivedOffset, receivedBytes, key.oldTag);
-        }
-        return key.encrypts() && protector.verify(received, receivedOffset, receivedBytes, key) && turnToDecrypted(0);
+        return protector.verify(received, receivedOffset, receivedBytes, key) && turnToDecrypted(0);
     }
 
     /** Verifies and decrypts the open datagram. Returns false if it is forged. */
@@ -376,9 +301,8 @@ public final class Wire {
 
     private boolean isUnder(SharedKey key) {
         int type = headerIn.templateId();
-        boolean isEncrypted = Protector.isSecret(type) && !Protector.hasOldTag(received, receivedOffset);
         return protector.verify(received, receivedOffset, receivedBytes, type, key)
-                && (!isEncrypted || turnToDecrypted(SALT_BYTES));
+                && (!Protector.isSecret(type) || turnToDecrypted(SALT_BYTES));
     }
 
     private boolean turnToDecrypted(int saltBytes) {
@@ -388,38 +312,20 @@ public final class Wire {
         return true;
     }
 
-    /**
-     * For an authentic and fresh datagram from a node or a relay, whose header shows whether the cluster still admits version 8.
-     * So such a datagram must not have been given to {@link #requireVersion}.
-     */
-    public void heedVersions() {
-        encryption().onClusterVersion(headerIn.minVersion());
-        if (!isFromRaisedCluster()) {
-            encryption().expectOlderEnds();
-        }
-    }
-
-    /** Whether the open datagram says that its sender refuses version 8. */
-    public boolean isFromRaisedCluster() {
-        return headerIn.minVersion() >= Encryption.SINCE_VERSION;
-    }
-
     /** After {@link #authenticate}, and before {@link #read}: takes the trailer off. False if the datagram is too short for one. */
     public boolean readTrailer() {
-        inBytes -= Protector.hasOldTag(received, receivedOffset) ? TRAILER_BYTES : Long.BYTES;
+        inBytes -= Long.BYTES;
         return inBytes >= HEADER_BYTES + Long.BYTES;
     }
 
-    /** A peer's thread counts its datagrams from a random start, in either form. */
+    /** A peer's thread counts its datagrams from a random start. */
     public long number() {
-        return Protector.hasOldTag(received, receivedOffset)
-                ? in.getLong(inOffset + inBytes)
-                : received.getLong(receivedOffset + receivedBytes - SALT_BYTES)
-                        + Protector.numberOf(received, receivedOffset);
+        return received.getLong(receivedOffset + receivedBytes - SALT_BYTES)
+                + Protector.numberOf(received, receivedOffset);
     }
 
     public long echo() {
-        return in.getLong(inOffset + inBytes + (Protector.hasOldTag(received, receivedOffset) ? Long.BYTES : 0));
+        return in.getLong(inOffset + inBytes);
     }
 
     public DirectBuffer in() {

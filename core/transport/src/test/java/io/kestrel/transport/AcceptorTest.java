@@ -6,7 +6,6 @@ import com.sun.management.ThreadMXBean;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.wire.ByeEncoder;
 import io.kestrel.transport.wire.HelloDecoder;
-import io.kestrel.transport.wire.RejectEncoder;
 import io.kestrel.transport.wire.WelcomeEncoder;
 import java.lang.management.ManagementFactory;
 import java.util.HashMap;
@@ -87,28 +86,6 @@ class AcceptorTest {
         }
 
         assertThat(table.sessions).isEmpty();
-    }
-
-    /** Version 8 rejects a Hello with the new tag as if its key were bad. A server that was paused rejects several. */
-    @Test
-    void olderServerIsBelievedToRefuseTheKeyOnlyOnceItRejectsAHelloWithItsOwnTag() {
-        Wire older = new Wire(wire.encryption(), 1472, new VersionRange(7, 8));
-        older.begin(new RejectEncoder()).session(5).reason(Rejection.BAD_KEY.ordinal());
-        older.send(toClient, ADDRESS, new SharedKey(Secret.random(random)), 8);
-        byte[] reject = toClient.last;
-        int queued = 3;
-        for (int i = 0; i < queued; i++) {
-            handshake.poll(false, handshake.dueNs());
-        }
-
-        for (int i = 0; i < queued; i++) {
-            toClient(reject);
-            handshake.poll(false, handshake.dueNs());
-            assertThat(handshake.rejection()).isNull();
-        }
-        toClient(reject);
-
-        assertThat(handshake.rejection()).isEqualTo(Rejection.BAD_KEY);
     }
 
     @Test

@@ -3,12 +3,9 @@ package io.kestrel.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.transport.os.Libcrypto;
-import io.kestrel.transport.wire.AdminRequestDecoder;
-import io.kestrel.transport.wire.AdminRequestEncoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -22,7 +19,6 @@ import org.junit.jupiter.api.Test;
 /** What one wire sends to another, with every datagram passing through the test's hands. */
 class EncryptionTest {
     private static final String ORDER = "buy 100 at 25.10";
-    private static final int NOW = Encryption.SINCE_VERSION;
     private static final long GENERATION = 1L << TrafficKeys.GENERATION_SHIFT;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -30,17 +26,16 @@ class EncryptionTest {
     private final SharedKey shared = new SharedKey(secret);
     private final Wire sender = wire(random::nextLong);
     private final Wire receiver = wire(random::nextLong);
-    private final SessionKey client = SessionKey.ofSession(sender, secret, NOW, false);
-    private final SessionKey server = SessionKey.ofSession(receiver, secret, NOW, true);
+    private final SessionKey client = SessionKey.ofSession(sender, secret, false);
+    private final SessionKey server = SessionKey.ofSession(receiver, secret, true);
     private int keysSet;
 
     @Test
     void sameDatagramSentTwiceLooksDifferentAndShowsNoPayload() {
-        List<byte[]> sent = List.of(order(client), order(client), order(sender, NOW), order(sender, NOW));
+        List<byte[]> sent = List.of(order(client), order(client), order(sender), order(sender));
 
         assertThat(sent).map(EncryptionTest::text).noneMatch(it -> it.contains(ORDER));
         assertThat(sent).map(it -> text(it).substring(24, 56)).doesNotHaveDuplicates();
-        assertThat(text(order(sender, NOW - 1))).contains(ORDER);
     }
 
     @Test
@@ -70,7 +65,7 @@ class EncryptionTest {
     @Test
     void noAlteredOrShortenedDatagramIsTakenNorMovesTheWindow() {
         byte[] inSession = order(client);
-        byte[] salted = order(sender, NOW);
+        byte[] salted = order(sender);
 
         forEachAlteration(
                 inSession, altered -> assertThat(accepts(altered, server)).isFalse());
@@ -95,10 +90,9 @@ class EncryptionTest {
 
     @Test
     void forgedSaltsAndGenerationsDisplaceNoKeyThatIsInUse() {
-        assertThat(accepts(order(sender, NOW)) && accepts(order(client), server))
-                .isTrue();
+        assertThat(accepts(order(sender)) && accepts(order(client), server)).isTrue();
         for (int i = 1; i <= 200; i++) {
-            byte[] salted = order(sender, NOW);
+            byte[] salted = order(sender);
             salted[salted.length - 1] ^= (byte) i;
             byte[] numbered = order(client);
             numbered[14] ^= (byte) i;
@@ -106,78 +100,29 @@ class EncryptionTest {
         }
         keysSet = 0;
 
-        assertThat(accepts(order(sender, NOW)) && accepts(order(client), server))
-                .isTrue();
+        assertThat(accepts(order(sender)) && accepts(order(client), server)).isTrue();
         assertThat(keysSet).isZero();
     }
 
     @Test
     void lateMemberOfAGroupTakesNothingFromBeforeItsInvitation() {
-        SessionKey group = SessionKey.ofGroupSender(sender, Secret.random(new SplittableRandom(2)), NOW);
+        SessionKey group = SessionKey.ofGroupSender(sender, Secret.random(new SplittableRandom(2)));
         byte[] earlier = order(group);
         SessionKey member =
-                SessionKey.ofGroupMember(receiver, Secret.random(new SplittableRandom(2)), NOW, group.nextNumber());
+                SessionKey.ofGroupMember(receiver, Secret.random(new SplittableRandom(2)), group.nextNumber());
 
         assertThat(accepts(earlier, member)).isFalse();
         assertThat(accepts(order(group), member)).isTrue();
     }
 
     @Test
-    void encryptedSessionTakesNoOldTagThoughItsSecretIsTheSame() {
-        assertThat(accepts(order(SessionKey.ofSession(sender, secret, NOW - 1, false)), server))
-                .isFalse();
-    }
+    void datagramThatIsNotMarkedAsProtectedIsNotOpened() {
+        byte[] datagram = order(sender);
+        assertThat(opens(datagram)).isTrue();
 
-    @Test
-    void onceEncryptionIsRequiredTheOldTagIsNeitherTakenNorSent() {
-        byte[] old = order(sender, NOW - 1);
-        assertThat(accepts(old)).isTrue();
+        datagram[Wire.HEADER_BYTES - 1] &= Byte.MAX_VALUE;
 
-        receiver.encryption().onClusterVersion(NOW);
-        receiver.encryption().onClusterVersion(NOW - 1);
-
-        assertThat(accepts(old)).isFalse();
-        assertThat(order(receiver, NOW - 1)).isNull();
-    }
-
-    @Test
-    void silenceDrawsOnlyABlankCopyOfAToolsRequestAndAnAuthenticAnswerDecides() {
-        assertThat(amountsInTheClear(0)).isEmpty();
-        assertThat(amountsInTheClear(1_000_000_000)).containsExactly(0);
-
-        hear(order(receiver, NOW));
-        assertThat(amountsInTheClear(2_000_000_000)).containsExactly(77);
-
-        receiver.encryption().onClusterVersion(NOW);
-        hear(order(receiver, NOW));
-        assertThat(amountsInTheClear(3_000_000_000L)).isEmpty();
-    }
-
-    private void hear(byte[] answer) {
-        sender.open(new UnsafeBuffer(answer), 0, answer.length);
-        assertThat(sender.authenticate(shared)).isTrue();
-        sender.heedVersions();
-    }
-
-    private List<Integer> amountsInTheClear(long nowNs) {
-        Link link = new Link(1);
-        sender.begin(new AdminRequestEncoder()).amount(77);
-        sender.request(link, 0, shared, nowNs);
-        link.nowNs = Long.MAX_VALUE;
-        List<Integer> amounts = new ArrayList<>();
-        link.receive((_, datagram, offset, length) -> {
-            AdminRequestDecoder request = new AdminRequestDecoder();
-            receiver.open(datagram, offset, length);
-            if (Protector.hasOldTag(datagram, offset)) {
-                amounts.add(request.wrap(datagram, offset + Wire.HEADER_BYTES, 0, NOW)
-                        .amount());
-            } else {
-                assertThat(receiver.authenticate(shared) && receiver.read(request))
-                        .isTrue();
-                assertThat(request.amount()).isEqualTo(77);
-            }
-        });
-        return amounts;
+        assertThat(opens(datagram)).isFalse();
     }
 
     private static void forEachAlteration(byte[] datagram, Consumer<byte[]> check) {
@@ -195,9 +140,9 @@ class EncryptionTest {
         return link.last;
     }
 
-    private byte[] order(Wire from, int version) {
+    private byte[] order(Wire from) {
         Link link = beginOrder(from);
-        from.send(link, 0, shared, version);
+        from.send(link, 0, shared);
         return link.last;
     }
 

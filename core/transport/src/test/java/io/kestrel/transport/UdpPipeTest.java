@@ -61,12 +61,6 @@ class UdpPipeTest {
         assertThat(pair.answers).isOne();
     }
 
-    /** Such a node marks no answer, and a client that timed none would keep a slow handshake's timer for good. */
-    @Test
-    void anyEmptyPieceOfVersionEightIsTakenForAProbesAnswer() {
-        assertThat(unaskedPieceIsTakenForAnAnswer(new Pair(1, 16 << 10, 8))).isTrue();
-    }
-
     private static boolean unaskedPieceIsTakenForAnAnswer(Pair pair) {
         pair.answerer.widenIn(Pair.ring(32 << 10));
         pair.step();
@@ -213,30 +207,13 @@ class UdpPipeTest {
         boolean isAnswererPrompt;
 
         Pair(long seed, int ringBytes) {
-            this(seed, ringBytes, VersionRange.CURRENT.newest());
-        }
-
-        Pair(long seed, int ringBytes, int version) {
+            int version = VersionRange.CURRENT.newest();
             Grant grant = new Grant(1, Grant.Role.PUBLISH, 1, 1);
             Secret secret = Secret.random(new SplittableRandom(seed));
             asking = new Session(
-                    1,
-                    1,
-                    1,
-                    grant,
-                    0,
-                    wire.datagramBytes(),
-                    version,
-                    SessionKey.ofSession(wire, secret, version, false));
+                    1, 1, 1, grant, 0, wire.datagramBytes(), version, SessionKey.ofSession(wire, secret, false));
             answering = new Session(
-                    1,
-                    1,
-                    1,
-                    grant,
-                    0,
-                    wire.datagramBytes(),
-                    version,
-                    SessionKey.ofSession(wire, secret, version, true));
+                    1, 1, 1, grant, 0, wire.datagramBytes(), version, SessionKey.ofSession(wire, secret, true));
             there = new Link(seed);
             back = new Link(seed + 1);
             asker = new UdpPipe(asking, wire, there, ring(ringBytes), ring(ringBytes), true);

@@ -140,7 +140,7 @@ class WireTest {
 
     private int deliver(Wire sender, Wire reader) {
         Link link = new Link(1);
-        sender.send(link, 0, key, NOW);
+        sender.send(link, 0, key);
         int type = reader.open(new UnsafeBuffer(link.last), 0, link.last.length);
         assertThat(type == Wire.MALFORMED || reader.authenticate(key)).isTrue();
         return type;

@@ -205,10 +205,6 @@ final class Disaster {
             this.host = host;
         }
 
-        boolean requiresEncryption() {
-            return program.host().encryption().isRequired();
-        }
-
         void format() {
             Program format = host.start("format");
             var store = connect(cluster, mounted, format);

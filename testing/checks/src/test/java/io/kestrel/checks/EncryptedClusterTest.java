@@ -5,7 +5,6 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Counter;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.Counterfeit;
@@ -18,16 +17,13 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Secret;
-import io.kestrel.transport.Session;
 import io.kestrel.transport.SessionKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ByeEncoder;
-import io.kestrel.transport.wire.DemandEncoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
@@ -38,11 +34,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Who may use the tag of version 8, before and after the raise. */
+/** A cluster whose log is from before version 9 speaks only the encrypted versions, and makes nobody else refuse version 8. */
 class EncryptedClusterTest {
     private static final int OLD = 8;
 
@@ -72,40 +69,54 @@ class EncryptedClusterTest {
                 .noneMatch(it -> Arrays.equals(it.bytes(), it.onWire()));
     }
 
-    @Test
-    void olderReaderIsServedUntilTheRaiseAndIsSentNothingOnceItsNodeHasTheRecord() {
-        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
-        OlderReader reader = new OlderReader(rig.follower(), Grant.Role.ADMIN);
-        sender.publish(5);
-        rig.world.runFor(100 * MS);
-        long beforeRaise = rig.nodes[rig.leader()].state().commit();
-        assertThat(reader.received).isEqualTo(beforeRaise);
+    @ParameterizedTest
+    @ValueSource(ints = {OLD, OLD + 1})
+    void nodeAnswersAHelloOnlyFromVersionNine(int version) {
+        Program program = rig.outside.start("older reader");
+        Socket socket = program.host().networks().get().open(0);
+        Wire wire = new Wire(program.host().encryption(), Wire.USUAL_DATAGRAM_BYTES, new VersionRange(OLD, version));
+        Key key = rig.key(Grant.Role.ADMIN, 0);
+        Handshake handshake = new Handshake(5, key, key.read(), rig.cluster.feedAddress(0), wire, socket);
 
-        rig.raiseVersion();
-        sender.publish(5);
+        handshake.start(0);
+        handshake.poll(false, 0);
+        socket.flush();
         rig.world.runFor(SECOND);
 
-        assertThat(reader.received).isEqualTo(beforeRaise);
+        assertThat(recording.stream().anyMatch(it -> it.to() == socket.address()))
+                .isEqualTo(version > OLD);
     }
 
+    /** Release 0.3.0 takes a {@code minVersion} of 9 from a node or a relay for a raise, and cannot be told otherwise again. */
     @Test
-    void afterTheRaiseAndARestartNoNodeAnswersAnOlderHello() {
-        rig.raiseVersion();
-        rig.world.runFor(100 * MS);
-        for (int id = 0; id < Rig.NODES; id++) {
-            rig.programs[id].kill();
-        }
-        rig.start(0);
+    void headersOfNodesAndRelaysShowARaiseOnlyOnceItIsCommitted() {
+        Relay relay = startRelay();
+        int wiped = rig.follower();
+        rig.hosts.get(wiped).losePower();
+        rig.drives.get(wiped).replace(new Folder(rig.world));
+        rig.start(wiped);
+        multicastOfNextMessages(new Sender(rig, rig.outside, 1).awaitOpen(), relay);
+        assertThat(recording)
+                .filteredOn(this::isFromServer)
+                .map(EncryptedClusterTest::minVersionOf)
+                .containsOnly(OLD);
 
-        OlderReader reader = new OlderReader(0, Grant.Role.ADMIN);
+        rig.raiseVersion();
+        rig.world.runFor(SECOND);
+        recording.clear();
         rig.world.runFor(SECOND);
 
-        assertThat(reader.handshake.isChallenged() || reader.session != null).isFalse();
+        assertThat(recording)
+                .filteredOn(this::isFromServer)
+                .map(EncryptedClusterTest::minVersionOf)
+                .containsOnly(OLD + 1);
     }
 
-    @Test
-    void multicastIsEncryptedExceptWhileAnOlderRelayIsInTheGroupBeforeTheRaise() {
-        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+    private boolean isFromServer(Datagram datagram) {
+        return Address.ip(datagram.from()) != Address.ip(rig.outside.address(0));
+    }
+
+    private Relay startRelay() {
         Program program = rig.fabric.addMachine().start("relay");
         Relay relay = new Relay(
                 program.host(),
@@ -114,19 +125,20 @@ class EncryptedClusterTest {
                 program.machine().address(7600),
                 List.of());
         relay.workers().forEach(program::run);
-        assertThat(multicastOfNextMessages(sender, relay)).noneMatch(EncryptedClusterTest::hasOldTag);
+        return relay;
+    }
 
-        IntStream.range(0, Rig.NODES).forEach(node -> new OlderReader(node, Grant.Role.RELAY));
-        assertThat(multicastOfNextMessages(sender, relay)).allMatch(EncryptedClusterTest::hasOldTag);
+    @Test
+    void multicastIsEncryptedEvenBeforeTheRaise() {
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
 
-        rig.raiseVersion();
-        assertThat(multicastOfNextMessages(sender, relay)).noneMatch(EncryptedClusterTest::hasOldTag);
-        assertThat(program.host().encryption().isRequired()).isTrue();
+        assertThat(multicastOfNextMessages(sender, startRelay()))
+                .isNotEmpty()
+                .noneMatch(it -> hasOldTag(it) || Arrays.equals(it.bytes(), it.onWire()));
     }
 
     private List<Datagram> multicastOfNextMessages(Sender sender, Relay relay) {
         rig.world.runFor(SECOND);
-        recording.clear();
         long before = multicastBytes();
         sender.publish(5);
         rig.await("the relay has them", () -> relay.commit() > Collections.max(sender.positions.values()));
@@ -138,27 +150,6 @@ class EncryptedClusterTest {
         return Arrays.stream(rig.nodes)
                 .mapToLong(node -> node.counters().get(Counter.MULTICAST_BYTES_SENT))
                 .sum();
-    }
-
-    @Test
-    void nodeWithAnEmptyDiskLearnsOfTheRaiseFromAGreeting() {
-        rig.raiseVersion();
-        int wiped = rig.follower();
-        rig.hosts.get(wiped).losePower();
-        rig.drives.get(wiped).replace(new Folder(rig.world));
-        for (int id = 0; id < Rig.NODES; id++) {
-            rig.fabric.setBlocked(
-                    rig.hosts.get(wiped),
-                    rig.cluster.replicatorAddress(id == wiped ? (id + 1) % Rig.NODES : id, wiped),
-                    true);
-            rig.fabric.setBlocked(rig.hosts.get(wiped), rig.cluster.feedAddress(id), true);
-        }
-
-        rig.start(wiped);
-        rig.world.runFor(100 * MS);
-
-        assertThat(rig.nodes[wiped].counters().get(Counter.CLUSTER_VERSION)).isLessThan(ClusterVersion.NEWEST);
-        assertThat(rig.programs[wiped].host().encryption().isRequired()).isTrue();
     }
 
     @Test
@@ -174,10 +165,7 @@ class EncryptedClusterTest {
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(5);
 
         assertThat(sender.failures).isEmpty();
-        assertThat(recording)
-                .filteredOn(EncryptedClusterTest::hasOldTag)
-                .map(EncryptedClusterTest::typeOf)
-                .containsOnly(HelloDecoder.TEMPLATE_ID);
+        assertThat(recording).noneMatch(EncryptedClusterTest::hasOldTag);
     }
 
     /** The sender's ID is authenticated, and no node is its own peer. */
@@ -207,9 +195,7 @@ class EncryptedClusterTest {
             Wire wire = new Wire(program.host(), Wire.USUAL_DATAGRAM_BYTES);
             wire.begin(new ByeEncoder());
             wire.send(
-                    program.host().networks().get().open(0),
-                    Address.of(1, 1),
-                    SessionKey.ofGroupSender(wire, secret, OLD + 1));
+                    program.host().networks().get().open(0), Address.of(1, 1), SessionKey.ofGroupSender(wire, secret));
         };
         sendFirstDatagram.run();
 
@@ -226,44 +212,9 @@ class EncryptedClusterTest {
                 .templateId();
     }
 
-    /** Asks one node for the whole stream, in version 8. */
-    private final class OlderReader {
-        final Handshake handshake;
-        Session session;
-        long received;
-
-        OlderReader(int node, Grant.Role role) {
-            Program program = rig.outside.start("older reader");
-            Network network = program.host().networks().get();
-            Socket socket = network.open(0);
-            Wire wire = new Wire(program.host().encryption(), Wire.USUAL_DATAGRAM_BYTES, new VersionRange(OLD, OLD));
-            Key key = rig.key(role, 0);
-            SupplyDecoder supply = new SupplyDecoder();
-            handshake = new Handshake(5, key, key.read(), rig.cluster.feedAddress(node), wire, socket);
-            handshake.start(program.host().clock().nanoTime());
-            Rig.run(program, network, () -> {
-                long nowNs = program.host().clock().nanoTime();
-                socket.receive((_, buffer, offset, length) -> {
-                    int type = wire.open(buffer, offset, length);
-                    if (session == null && Handshake.handles(type)) {
-                        session = handshake.onDatagram(type, nowNs);
-                    } else if (buffer.getShort(offset + 2) == SupplyDecoder.TEMPLATE_ID) {
-                        assertThat(type != Wire.MALFORMED && wire.authenticate(session.key()) && wire.read(supply))
-                                .isTrue();
-                        received = Math.max(received, supply.position() + wire.restBytes());
-                    }
-                });
-                handshake.poll(false, nowNs);
-                if (session != null) {
-                    wire.begin(new DemandEncoder())
-                            .session(session.id())
-                            .received(received)
-                            .window(1 << 20)
-                            .flow(1);
-                    session.send(wire, socket);
-                }
-                socket.flush();
-            });
-        }
+    private static int minVersionOf(Datagram datagram) {
+        return new MessageHeaderDecoder()
+                .wrap(new UnsafeBuffer(datagram.onWire()), 0)
+                .minVersion();
     }
 }

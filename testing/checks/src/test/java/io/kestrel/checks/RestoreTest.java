@@ -94,43 +94,15 @@ class RestoreTest extends LossScenario {
         assertThat(cluster.writer(2).publish(2000).failures).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void copiesFromBeforeTheRaiseAdmitProgramsThatDoNotEncryptOnlyIfAskedTo(boolean isAsked) {
-        cluster = Disaster.atEarlierVersion(false);
-        cluster.writer(1).publish(100).program.kill();
-        cluster.stopRelayThatWouldRevealARollback();
-        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
-        cluster.sites.forEach(site -> site.comeBackWith(backups.get(site.id)));
-
-        for (Site site : cluster.sites) {
-            StartMode mode = (site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL).fromBackup();
-            site.start(cluster.cluster, isAsked ? mode.allowingUnencrypted() : mode);
-        }
-        cluster.awaitHealthy();
-
-        assertThat(cluster.sites).allMatch(site -> site.requiresEncryption() != isAsked);
-        cluster.sites.forEach(Site::kill);
-        for (Site site : cluster.sites) {
-            site.start();
-            cluster.world.runFor(SECOND);
-            assertThat(site.requiresEncryption()).isNotEqualTo(isAsked);
-            site.kill();
-        }
-        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.allowingUnencrypted()));
-        cluster.awaitHealthy();
-        assertThat(cluster.sites).noneMatch(Site::requiresEncryption);
-    }
-
     @Test
-    void oneCopyThatRejoinsBeforeTheRaiseShutsNobodyOut() {
+    void oneCopyThatRejoinsBeforeTheRaiseRaisesNothing() {
         cluster = Disaster.atEarlierVersion(false);
         site(2).comeBackWith(site(2).backUp());
 
         site(2).start(cluster.cluster, StartMode.NORMAL.fromBackup());
         cluster.awaitHealthy();
 
-        assertThat(cluster.sites).noneMatch(Site::requiresEncryption);
+        assertThat(cluster.sites).allMatch(site -> site.counter(Counter.CLUSTER_VERSION) == 8);
     }
 
     @Test

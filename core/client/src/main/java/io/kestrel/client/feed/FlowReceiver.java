@@ -2,9 +2,7 @@ package io.kestrel.client.feed;
 
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Ring;
-import io.kestrel.transport.DigestTag;
 import io.kestrel.transport.ReceiveWindow;
-import io.kestrel.transport.SessionKey;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
@@ -22,9 +20,6 @@ final class FlowReceiver {
 
     private final Wire wire;
     private final SupplyDecoder supply = new SupplyDecoder();
-
-    /** Null until a busy relay has sent such a tag. */
-    private DigestTag digestTag;
 
     /** The datagrams of one turn have the same commit time, so only their end goes into {@link #commitTimes}. */
     private long unrecordedEnd;
@@ -101,15 +96,6 @@ final class FlowReceiver {
 
     boolean cameFromArchive(long position) {
         return position < archiveEnd;
-    }
-
-    /** Whether the open datagram, of that type and at that offset, has that key's tag of the kind that it claims. */
-    boolean isAuthentic(int type, int offset, SessionKey key) {
-        if (key.encrypts() || type != SupplyDecoder.TEMPLATE_ID || !wire.read(supply) || supply.hasDigestTag() == 0) {
-            return wire.authenticate(key);
-        }
-        digestTag = digestTag == null ? new DigestTag() : digestTag;
-        return digestTag.isOn(wire, offset, key);
     }
 
     void onSupply(FeedSource source, long nowNs) {

@@ -1,14 +1,12 @@
 package io.kestrel.client.feed;
 
 import io.kestrel.transport.Address;
-import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.SessionKey;
 import io.kestrel.transport.Socket;
-import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.GroupHeardEncoder;
 import io.kestrel.transport.wire.GroupInvitationDecoder;
@@ -125,8 +123,7 @@ final class MulticastReceiver implements AutoCloseable {
         Secret secret = key.unwrapGroupKey(wrapped);
         if (secret != null) {
             keyId = invitation.keyId();
-            int version = invitation.nextNumber() < 0 ? VersionRange.CURRENT.oldest() : Encryption.SINCE_VERSION;
-            groupKey = SessionKey.ofGroupMember(wire, secret, version, invitation.nextNumber());
+            groupKey = SessionKey.ofGroupMember(wire, secret, invitation.nextNumber());
             hearsUntilNs = Long.MIN_VALUE;
         }
         return secret != null;

@@ -81,7 +81,6 @@ final class RelayTicket {
             expiresNs = nowNs;
             return;
         }
-        handshake.noteIfServerIsTooOld();
         referredNs = nowNs;
         sharedKey = sharedKey == null ? new SharedKey(key.read()) : sharedKey;
         ask(referral.relayKeyId(), referral.relayFirstClient(), referral.relayLastClient(), nowNs);
@@ -96,7 +95,6 @@ final class RelayTicket {
                 || answer.echoNs() + Feeds.TICKET_LIFETIME_NS <= (relay == null ? nowNs : Math.max(nowNs, expiresNs))) {
             return false;
         }
-        wire.heedVersions();
         expiresNs = answer.echoNs() + Feeds.TICKET_LIFETIME_NS;
         renewalDueNs = answer.echoNs() + RENEW_AFTER_NS;
         if (relay != null
@@ -136,6 +134,6 @@ final class RelayTicket {
                 .lastWriteTopic(grant.writeLimit().lastTopic())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
-        wire.request(socket, address, sharedKey, nowNs);
+        wire.send(socket, address, sharedKey);
     }
 }

@@ -46,11 +46,6 @@ final class SeekRequest {
         return from != null && from.kind() == From.Kind.POSITION ? from.value() : -1;
     }
 
-    /** A source of an earlier version would take the question to be malformed. */
-    boolean isUnderstoodIn(Session session) {
-        return from.kind() != From.Kind.SEQ || session.version() >= SeekEncoder.clientSinceVersion();
-    }
-
     void send(Session session, long history, Wire wire, Socket socket) {
         wire.begin(new SeekEncoder())
                 .session(session.id())

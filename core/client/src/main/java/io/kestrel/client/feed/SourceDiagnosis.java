@@ -21,11 +21,8 @@ public final class SourceDiagnosis {
     private static final long MISSING_DESPITE_A_GREETING_NS = 4 * MISSING_IS_FINAL_NS;
 
     private static final long NEVER = Long.MAX_VALUE;
-    private static final String TOO_OLD = "The nodes that answer run a release before 0.3.0, which cannot look for a"
-            + " client's number, as every feed does; upgrade one, or start at a position or a time.";
 
     private final SourceSelector selector;
-    private final SeekRequest seekRequest;
     private final int segmentBytes;
 
     private long lackingSinceNs = NEVER;
@@ -37,9 +34,8 @@ public final class SourceDiagnosis {
     private long missingSinceNs = NEVER;
     private long placeMissingSinceNs = NEVER;
 
-    SourceDiagnosis(SourceSelector selector, SeekRequest seekRequest, int segmentBytes) {
+    SourceDiagnosis(SourceSelector selector, int segmentBytes) {
         this.selector = selector;
-        this.seekRequest = seekRequest;
         this.segmentBytes = segmentBytes;
     }
 
@@ -97,10 +93,8 @@ public final class SourceDiagnosis {
         if (seemsExpired()) {
             return "A node says that this part of the stream has expired, and no other that answers has it.";
         }
-        return Arrays.stream(selector.sources).anyMatch(source -> isTooOldToSeek(source) && !source.has(Feeds.RELAY))
-                ? TOO_OLD
-                : "The nodes that answer cannot supply this part of the stream, which may be only on a member that is down,"
-                        + " or in a cold store that is out of reach; check `kestrel status`.";
+        return "The nodes that answer cannot supply this part of the stream, which may be only on a member that is down,"
+                + " or in a cold store that is out of reach; check `kestrel status`.";
     }
 
     /** Whether some sources answer and claim the position needed, and each of them has said that it cannot read it. */
@@ -163,24 +157,6 @@ public final class SourceDiagnosis {
         return new KestrelException(
                 "The nodes have segments of " + nodesBytes + " bytes, and this reader's cluster file says "
                         + segmentBytes + "; give it the nodes' setting of segment.");
-    }
-
-    /** Throws if every node is of a release that cannot look for the place that is sought. No relay can look for a client's number. */
-    public void requireNodeThatCanSeek() {
-        boolean anyIsTooOld = false;
-        for (FeedSource source : selector.sources) {
-            if (!isTooOldToSeek(source) && !source.has(Feeds.RELAY)) {
-                return;
-            }
-            anyIsTooOld |= isTooOldToSeek(source);
-        }
-        if (anyIsTooOld) {
-            throw new KestrelException(TOO_OLD);
-        }
-    }
-
-    private boolean isTooOldToSeek(FeedSource source) {
-        return source.session != null && seekRequest.isOn() && !seekRequest.isUnderstoodIn(source.session);
     }
 
     /** A clause for an error message, if no source serves this reader and one speaks another wire version. */

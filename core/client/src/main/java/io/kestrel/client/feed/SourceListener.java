@@ -127,7 +127,7 @@ final class SourceListener implements Socket.Listener {
             socket.flush();
         } else if (type == TicketDecoder.TEMPLATE_ID) {
             onTicket(source);
-        } else if (source.session != null && flow.isAuthentic(type, offset, source.session.key())) {
+        } else if (source.session != null && wire.authenticate(source.session.key())) {
             switch (type) {
                 case SupplyDecoder.TEMPLATE_ID -> onSupply(source);
                 case SeatDecoder.TEMPLATE_ID -> rider.onSeat(source);

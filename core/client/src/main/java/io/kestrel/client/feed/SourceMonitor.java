@@ -53,7 +53,7 @@ final class SourceMonitor {
         this.wire = wire;
         this.socket = socket;
         this.sourceSelector = sourceSelector;
-        this.diagnosis = new SourceDiagnosis(sourceSelector, seekRequest, segmentBytes);
+        this.diagnosis = new SourceDiagnosis(sourceSelector, segmentBytes);
         this.filter = new StreamFilter(sourceSelector, grant.role() == Grant.Role.ADMIN);
         this.flow = new FlowReceiver(wire);
         this.statusSender = new StatusSender(host, wire, socket, flow, filter);
@@ -206,11 +206,7 @@ final class SourceMonitor {
             statusSender.sendWithoutFlow(source, source == sourceSelector.active(), nowNs);
         }
         if (source == sourceSelector.active() && seekRequest.isOn()) {
-            if (seekRequest.isUnderstoodIn(source.session)) {
-                seekRequest.send(source.session, filter.historyId(), wire, socket);
-            } else {
-                boolean _ = diagnose().onDeclined(source, false);
-            }
+            seekRequest.send(source.session, filter.historyId(), wire, socket);
         }
     }
 }

@@ -106,8 +106,7 @@ final class StatusSender {
 
     /** Asks for as much of the stream as there is room for. */
     void send(FeedSource active, boolean wantsOffer, long nowNs) {
-        // An earlier feed does not ask for a filter that was lost, so that goes with each request for an offer too.
-        if (toldLimit < 0 || (wantsOffer && active.session.version() < FilterTransfer.SINCE_VERSION)) {
+        if (toldLimit < 0) {
             sendFilter(active, 0);
         }
         begin(active, wantsOffer, nowNs)

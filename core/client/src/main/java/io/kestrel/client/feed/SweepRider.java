@@ -164,7 +164,6 @@ final class SweepRider implements AutoCloseable {
     private boolean maySweep(FeedSource other) {
         return other.isLocal
                 && monitor.judge().fitness(other) != FeedSource.Fitness.SILENT
-                && other.session.version() >= Feeds.SWEEP_VERSION
                 && (!other.has(Feeds.LEADING) || other == selector.active());
     }
 

@@ -3,9 +3,9 @@ package io.kestrel.client.os;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Impairment;
-import io.kestrel.transport.VersionRange;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -140,7 +140,7 @@ final class SettingsTable {
                         duration("delay", 0, MINUTE_NS),
                         duration("jitter", 0, MINUTE_NS),
                         values.get("isolation_switch"),
-                        count("founding_version", VersionRange.CURRENT.oldest(), VersionRange.CURRENT.newest())),
+                        count("founding_version", ClusterVersion.FIRST, ClusterVersion.NEWEST)),
                 duration("behind_after", 100 * MILLISECOND_NS, 5 * MINUTE_NS),
                 duration("gateway_timeout", 300 * MILLISECOND_NS, 60 * MINUTE_NS),
                 multicast(),

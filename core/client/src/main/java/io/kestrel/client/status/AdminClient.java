@@ -122,7 +122,7 @@ public final class AdminClient extends ToolClient {
                 .kind((short) (isDone() ? AdminChange.Kind.NOTHING : change.kind()).ordinal());
         int padding = wire.room() - Wire.SALT_BYTES;
         wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
-        wire.request(socket, cluster.peerAddress(node), sharedKey, clock.nanoTime());
+        wire.send(socket, cluster.peerAddress(node), sharedKey);
     }
 
     @Override
@@ -135,7 +135,6 @@ public final class AdminClient extends ToolClient {
                 || !exchanges.containsKey(in.node())) {
             return;
         }
-        wire.heedVersions();
         Report report = new Report(
                 in.clusterVersion(),
                 in.nodeVersion(),

@@ -75,7 +75,7 @@ public final class MemberChangeClient extends ToolClient {
         int at = wire.extend(MemberList.MAX_BYTES);
         wire.out().setMemory(at, MemberList.MAX_BYTES, (byte) 0);
         wire.out().putStringWithoutLengthAscii(at, change.endpoint());
-        wire.request(socket, cluster().peerAddress(node), sharedKey, clock.nanoTime());
+        wire.send(socket, cluster().peerAddress(node), sharedKey);
     }
 
     @Override
@@ -86,7 +86,6 @@ public final class MemberChangeClient extends ToolClient {
                 && wire.authenticate(sharedKey);
         MemberList list = isAnswer ? MemberDirectory.readDatagram(wire, in) : null;
         if (list != null) {
-            wire.heedVersions();
             boolean isFirstChallenge = challengeByNonce.put(in.session(), in.challenge()) == null;
             dueNs = directory.learn(list) || isFirstChallenge ? Long.MIN_VALUE : dueNs;
             verdict = in.verdict() > 0 && in.verdict() < Verdict.values().length

@@ -77,7 +77,7 @@ public final class StatusClient extends ToolClient {
         int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES + SPARE_BYTES;
         int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());
         wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
-        cluster().ids().forEach(node -> wire.request(socket, cluster().peerAddress(node), sharedKey, nowNs));
+        cluster().ids().forEach(node -> wire.send(socket, cluster().peerAddress(node), sharedKey));
         cluster().ids().forEach(node -> probe(node).onRequest(wire, nowNs));
     }
 
@@ -145,7 +145,6 @@ public final class StatusClient extends ToolClient {
                 || !wire.read(decoder)) {
             return;
         }
-        wire.heedVersions();
         boolean knownRole = decoder.role() >= 0 && decoder.role() < NodeState.Role.values().length;
         if (!knownRole || !cluster().memberList().contains(decoder.node())) {
             return;

@@ -56,7 +56,6 @@ public final class StartLocator implements AutoCloseable {
         if (statusClient != null) {
             statusClient.poll();
         }
-        upstream.diagnosis().requireNodeThatCanSeek();
         Place place = upstream.place();
         if (place == null || seekDueNs != ASKED) {
             return null;

@@ -41,7 +41,7 @@ class SourceSelectorTest {
     private long expiredBeforeBeside(FeedSource second) {
         FeedSource[] sources = {second, node(EXPIRED_END, COMMIT)};
         SourceSelector selector = new SourceSelector(sources, false, false, false, new LagDetector(random));
-        SourceDiagnosis diagnosis = new SourceDiagnosis(selector, new SeekRequest(), 1 << 20);
+        SourceDiagnosis diagnosis = new SourceDiagnosis(selector, 1 << 20);
         selector.at(NEEDED, 0, 0).choose();
         diagnosis.review();
         selector.at(NEEDED, 0, TimeUnit.SECONDS.toNanos(2)).choose();

@@ -21,7 +21,6 @@ import io.kestrel.server.audit.Finding;
 import io.kestrel.server.audit.FolderCopy;
 import io.kestrel.server.audit.Head;
 import io.kestrel.server.audit.StoredStream;
-import io.kestrel.server.replica.EncryptionMark;
 import io.kestrel.server.replica.HardStateFile;
 import io.kestrel.server.replica.RestoreMark;
 import java.time.Instant;
@@ -51,7 +50,6 @@ public final class Restore {
     private final Disk disk;
     private final DigestCatalog catalog;
     private final UnsafeBuffer stride;
-    private boolean requiresEncryption = true;
 
     public Restore(Cluster cluster, RestoreSource source, SmallFiles files) {
         this.cluster = cluster;
@@ -62,12 +60,6 @@ public final class Restore {
         this.disk = files.disk();
         this.catalog = new DigestCatalog(disk, files.memory(), geometry);
         this.stride = files.memory().allocate(geometry.strideBytes());
-    }
-
-    /** Whether the restored node admits programs of wire version 8, for as long as its log has that version. */
-    public Restore allowingUnencrypted(boolean isAllowed) {
-        requiresEncryption = !isAllowed;
-        return this;
     }
 
     /**
@@ -93,13 +85,12 @@ public final class Restore {
         if (isUsed) {
             requireSameRestore(head, verifying);
             requireFolderToMatch(trusted);
-            markEncryption();
         } else {
             copy(start, copying);
             describe(start, epoch);
             Audit.Result _ = FolderCopy.verify(disk, files.memory(), 0, head, verifying);
             requireFolderToMatch(trusted);
-            markEncryption();
+            disk.syncFolder();
             disk.delete(RestoreMark.TYPE.name());
             disk.syncFolder();
         }
@@ -110,11 +101,6 @@ public final class Restore {
                 Instant.EPOCH.plusNanos(last.timeNs()),
                 isUsed,
                 holes.stream().map(stream.history()::positionOf).toList());
-    }
-
-    private void markEncryption() {
-        EncryptionMark.set(files, requiresEncryption);
-        disk.syncFolder();
     }
 
     /** The kept head; or, if that lies before the restored part, a later head to which the source's seals lead from it. Null if a hole parts the two. */

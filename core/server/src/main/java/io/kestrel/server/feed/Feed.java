@@ -258,7 +258,7 @@ public final class Feed extends AbstractWorker {
             if (acceptor.answerProbe(from, buffer, offset, length)) {
                 return;
             }
-            mismatches.onRefused(wire, from, buffer, offset, length, nowNs);
+            mismatches.onRefused(from, buffer, offset, length, nowNs);
         }
         if (balancer == null || !balancer.passOn(type, from, offset, length, nowNs)) {
             dispatch(type, from);

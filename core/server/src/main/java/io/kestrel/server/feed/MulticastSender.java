@@ -3,7 +3,6 @@ package io.kestrel.server.feed;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.server.link.TrafficClass;
-import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Secret;
@@ -77,7 +76,6 @@ final class MulticastSender {
 
     private Secret key;
     private SessionKey groupKey;
-    private int olderMembers;
     private long keyId;
     private long history;
     private long streamId;
@@ -96,13 +94,11 @@ final class MulticastSender {
 
     Member add(SubscriberSession reader, SendWindow window) {
         members.add(new Member(reader, window));
-        olderMembers += reader.session.key().encrypts() ? 0 : 1;
         return members.getLast();
     }
 
     void remove(Member member) {
         members.remove(member);
-        olderMembers -= member.reader.session.key().encrypts() ? 0 : 1;
     }
 
     boolean hasMembers() {
@@ -136,7 +132,7 @@ final class MulticastSender {
                 .flow(reader.sender.flow())
                 .group(address)
                 .keyId(keyId)
-                .nextNumber(groupKey.encrypts() ? groupKey.nextNumber() : -1)
+                .nextNumber(groupKey.nextNumber())
                 .echoNs(echoNs);
         wire.out().putBytes(wire.extend(Secret.WRAPPED_BYTES), member.wrappedKey);
         reader.session.send(wire, feed.socket);
@@ -285,14 +281,7 @@ final class MulticastSender {
 
     /** A key is for one history of one stream, so a datagram that is replayed can only repeat the right bytes. */
     private boolean isKeyOutdated() {
-        return history != feed.terms.historyId()
-                || streamId != feed.terms.streamId()
-                || groupKey.encrypts() != (groupVersion() >= Encryption.SINCE_VERSION);
-    }
-
-    /** Until the raise, one older relay keeps the whole group unencrypted, as the link may not carry a copy for each such relay. */
-    private int groupVersion() {
-        return olderMembers > 0 ? wire.oldestVersion() : Encryption.SINCE_VERSION;
+        return history != feed.terms.historyId() || streamId != feed.terms.streamId();
     }
 
     /** A turn calls this after the commit position was read, so a revoked relay has no key to anything that follows its revocation. */
@@ -310,7 +299,7 @@ final class MulticastSender {
         history = feed.terms.historyId();
         streamId = feed.terms.streamId();
         key = Secret.random(random);
-        groupKey = SessionKey.ofGroupSender(wire, key, groupVersion());
+        groupKey = SessionKey.ofGroupSender(wire, key);
         keyId = random.nextLong() | 1;
         sent = 0;
         invitedKeyIds.clear();

@@ -138,7 +138,7 @@ final class NodeAuth implements ReaderAuth {
                     .revokedKeyId(keyId)
                     .proof(proof)
                     .isAnswer(Wire.flag(true));
-            wire.reply(feed.socket, from, sharedKey);
+            wire.send(feed.socket, from, sharedKey);
         }
         return true;
     }
@@ -168,7 +168,7 @@ final class NodeAuth implements ReaderAuth {
                 .session(in.session())
                 .isAnswer(Wire.flag(true))
                 .ticketVerdict(isStillIssued ? RetiredKeys.STILL_ISSUED : RetiredKeys.RETIRED);
-        wire.reply(feed.socket, from, sharedKey);
+        wire.send(feed.socket, from, sharedKey);
         return true;
     }
 
@@ -262,11 +262,11 @@ final class NodeAuth implements ReaderAuth {
                 .relayLastClient(relay.lastClient())
                 .pass(issued.pass);
         wire.out().putBytes(wire.extend(ticket.length), ticket);
-        wire.reply(feed.socket, to, issued.sharedKey);
+        wire.send(feed.socket, to, issued.sharedKey);
     }
 
     private void reject(long to, Rejection rejection, SharedKey sharedKey) {
         wire.begin(new RejectEncoder()).session(request.session()).reason(rejection.ordinal());
-        wire.reply(feed.socket, to, sharedKey);
+        wire.send(feed.socket, to, sharedKey);
     }
 }

@@ -78,7 +78,7 @@ final class ReaderFilter {
 
     /** The reader has asked for a filtered flow. */
     void askIfIncomplete() {
-        if (accepted == null && !isRefused && !lacksRoom() && session.version() >= FilterTransfer.SINCE_VERSION) {
+        if (accepted == null && !isRefused && !lacksRoom()) {
             FilterTransfer.ask(transfer, session, feed.wire, feed.socket);
         }
     }

@@ -127,7 +127,7 @@ final class RelayAuth implements ReaderAuth {
         boolean hasLooped = routedSessions[route] == session && routedFrom[route] != 0 && routedFrom[route] != from;
         if (!feed.revocationGuard.isInTouch()) {
             wire.begin(new RejectEncoder()).session(session).reason(Rejection.OUT_OF_TOUCH.ordinal());
-            wire.reply(feed.socket, from, feed.hintKey);
+            wire.send(feed.socket, from, feed.hintKey);
         } else if (hasLooped) {
             routedFrom[route] = 0;
         } else if (mayForward(session, from, nowNs)) {

@@ -215,7 +215,7 @@ final class RetiredKeys {
                 .isWriteLimited(Wire.flag(reader.writeLimit().isLimited()))
                 .firstWriteTopic(reader.writeLimit().firstTopic())
                 .lastWriteTopic(reader.writeLimit().lastTopic());
-        wire.request(socket, source, sharedKey);
+        wire.send(socket, source, sharedKey);
         socket.flush();
     }
 }

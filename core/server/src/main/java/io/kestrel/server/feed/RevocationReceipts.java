@@ -92,6 +92,6 @@ final class RevocationReceipts {
                 .relayKeyId(relay.keyId())
                 .relayFirstClient(relay.firstClient())
                 .relayLastClient(relay.lastClient());
-        wire.request(socket, to, sharedKey);
+        wire.send(socket, to, sharedKey);
     }
 }

@@ -232,10 +232,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
             if (isSilent) {
                 subscriberSession.listing.onTimedOut();
             }
-            if (isDisplaced
-                    || isSilent
-                    || subscriberSession.session.version() < feed.wire.oldestVersion()
-                    || screen(subscriberSession.session.grant()) != null) {
+            if (isDisplaced || isSilent || screen(subscriberSession.session.grant()) != null) {
                 close(subscriberSession);
                 displaced = feed.feedGroup.keyToDisplace();
             } else {
@@ -317,7 +314,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
                 .relayFirstClient(relay == null ? 0 : relay.firstClient())
                 .relayLastClient(relay == null ? 0 : relay.lastClient())
                 .isRelay(Wire.flag(relay != null));
-        feed.wire.reply(feed.socket, from, feed.hintKey);
+        feed.wire.send(feed.socket, from, feed.hintKey);
     }
 
     @Override

@@ -4,7 +4,6 @@ import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.server.replay.StrideCache;
 import io.kestrel.transport.Feeds;
-import io.kestrel.transport.FilterTransfer;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.JumboFrames;
 import io.kestrel.transport.ReceiveWindow;
@@ -47,8 +46,6 @@ final class SupplySender implements SendWindow.Source {
     private boolean isFiltered;
     /** Of a filtered flow; null until the reader has sent a filter that its key allows. */
     private ExtractSender extracts;
-    /** A filtered reader of version 8 has room by positions, up to this one. */
-    private long roomEnd;
 
     private long turnEnd;
     private long turnCommit;
@@ -110,7 +107,6 @@ final class SupplySender implements SendWindow.Source {
         history = demand.history();
         isFiltered = demand.isFiltered() != 0;
         stuck = false;
-        roomEnd = session.version() < FilterTransfer.SINCE_VERSION ? 0 : Long.MAX_VALUE;
         ledger.restart();
         jumbo.restart(usualDatagramBytes - overheadBytes());
         sendWindow.restartAt(Math.max(0, demand.received()));
@@ -130,7 +126,6 @@ final class SupplySender implements SendWindow.Source {
     long onDemand(DemandDecoder demand, int maxWindowBytes) {
         long received = ledger.offsetOf(demand.received());
         long news = Math.max(0, Math.min(received, sendWindow.sent()) - sendWindow.acknowledged());
-        roomEnd = Math.max(roomEnd, demand.received() + demand.window());
         sendWindow.onStatus(received, Math.min(demand.window(), maxWindowBytes));
         jumbo.onAcknowledged(received);
         ledger.forgetBefore(sendWindow.acknowledged());
@@ -177,7 +172,7 @@ final class SupplySender implements SendWindow.Source {
         // However little a filter passes, a turn looks through only a few strides.
         turnCommit = end;
         turnEnd = Math.min(
-                Math.min(end, roomEnd),
+                end,
                 sent()
                         + (long) StrideIndexes.TURN_STRIDES
                                 * feed.reader.geometry().strideBytes());

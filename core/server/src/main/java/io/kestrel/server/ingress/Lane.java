@@ -221,7 +221,7 @@ public final class Lane implements Worker, AutoCloseable {
             if (acceptor.answerProbe(from, buffer, offset, length)) {
                 return;
             }
-            mismatches.onRefused(wire, from, buffer, offset, length, nowNs);
+            mismatches.onRefused(from, buffer, offset, length, nowNs);
         }
         boolean understood = type == HelloDecoder.TEMPLATE_ID
                 ? acceptor.onHello(from, nowNs)

@@ -269,11 +269,7 @@ final class PublisherSessions implements Acceptor.Sessions {
             }
         }
         sweptNs = nowNs;
-        closeIf(
-                session -> session.silenceNs > Feeds.SESSION_TIMEOUT_NS
-                        || session.isReplaced
-                        || session.session.version() < lane.wire.oldestVersion(),
-                nowNs);
+        closeIf(session -> session.silenceNs > Feeds.SESSION_TIMEOUT_NS || session.isReplaced, nowNs);
         forgetDrained();
         wideWindows.sweep(slots, lane);
         departed.sweep(nowNs);

@@ -126,19 +126,10 @@ public final class ArchiveStatusClient {
         Cluster cluster = directory.cluster();
         for (int node : storeBefore > 0 ? cluster.memberList().voterIds() : askedIds()) {
             if (node != except) {
-                request(cluster.notaryAddress(node));
+                wire.send(socket, cluster.notaryAddress(node), sharedKey);
             }
         }
         socket.flush();
-    }
-
-    /** A node knows from its peers' greetings whether any is of version 8. */
-    private void request(long address) {
-        if (key.grant().role() == Grant.Role.NODE) {
-            wire.request(socket, address, sharedKey);
-        } else {
-            wire.request(socket, address, sharedKey, clock.nanoTime());
-        }
     }
 
     /** From now on, no answer to an earlier query counts. */
@@ -197,9 +188,6 @@ public final class ArchiveStatusClient {
             return;
         }
         answered[slot] = account.nonce();
-        if (key.grant().role() != Grant.Role.NODE) {
-            wire.heedVersions();
-        }
         listener.accept(new ArchiveStatus(
                 node,
                 account.leads() != 0,

@@ -218,7 +218,7 @@ public final class DigestWorker extends AbstractWorker {
         int type = wire.open(buffer, offset, length);
         if (type == RangeQueryDecoder.TEMPLATE_ID && wire.authenticate(peerKey) && wire.read(rangeQuery)) {
             if (ranges.answer(rangeQuery, wire)) {
-                wire.reply(socket, from, peerKey);
+                wire.send(socket, from, peerKey);
                 socket.flush();
             }
             return;
@@ -307,6 +307,6 @@ public final class DigestWorker extends AbstractWorker {
         if (imprint != null) {
             imprint.write(account.buffer(), account.offset() + AccountEncoder.imprintEncodingOffset());
         }
-        wire.reply(socket, to, sharedKey);
+        wire.send(socket, to, sharedKey);
     }
 }

@@ -368,7 +368,7 @@ final class RangeVote {
                 .prefixEnd(tally.hasDiffered ? storage.knownCommit() : 0);
         for (int peer = 0; peer < Membership.SLOTS; peer++) {
             if (isAsked(peer) && tally.findings.get(peer) != Finding.SAME) {
-                wire.request(socket, node.cluster().notaryAddress(peer), sharedKey);
+                wire.send(socket, node.cluster().notaryAddress(peer), sharedKey);
             }
             if (tally.questions == WAITS_MS.length && isAsked(peer) && tally.isUndecided(peer)) {
                 silent.set(peer);

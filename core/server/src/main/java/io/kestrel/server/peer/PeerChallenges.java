@@ -4,7 +4,6 @@ import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.transport.Encryption;
 import io.kestrel.transport.ReplayWindow;
 import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
@@ -80,10 +79,9 @@ public final class PeerChallenges {
         return versions.getOpaque(peer);
     }
 
-    /** Sends that peer the datagram that has been begun, with its challenge. It has the old tag only if the peer needs that. */
+    /** Sends that peer the datagram that has been begun, with its challenge. */
     public void send(Wire wire, Socket socket, int peer, long address, SharedKey key) {
-        int version = versionWith(peer);
-        wire.sendToPeer(socket, address, key, version == 0 ? Encryption.SINCE_VERSION : version, of(peer));
+        wire.sendToPeer(socket, address, key, of(peer));
     }
 
     void hold(int peer, long challenge, int version) {

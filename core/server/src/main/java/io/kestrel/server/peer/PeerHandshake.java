@@ -9,7 +9,6 @@ import io.kestrel.log.MemberList;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Address;
-import io.kestrel.transport.Encryption;
 import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.GreetingDecoder;
@@ -58,7 +57,6 @@ public final class PeerHandshake {
     private final GreetingDecoder in = new GreetingDecoder();
 
     private final long[] askDueNs;
-    private final int[] unanswered = new int[Membership.SLOTS];
     /** By peer, when the last greeting that was believed came, and the challenge that it echoed. */
     private final long[] heardNs;
 
@@ -105,7 +103,7 @@ public final class PeerHandshake {
         for (int peer = 0; peer < askDueNs.length; peer++) {
             if (peer != node.slot() && node.members().isMember(peer) && nowNs >= askDueNs[peer]) {
                 askDueNs[peer] = nowNs + retryNs;
-                send(ASK, node.cluster().peerAddress(peer), versionToTry(peer), challenges.of(peer), nowNs);
+                send(ASK, node.cluster().peerAddress(peer), challenges.of(peer), nowNs);
                 if (nowNs - heardNs[peer] > lifeNs) {
                     listener.onDifferences(peer, 0);
                 }
@@ -128,14 +126,14 @@ public final class PeerHandshake {
         boolean isCurrent = challenges.isCurrent(wire.echo(), nowNs);
         long address = isMember ? node.cluster().peerAddress(sender) : from;
         if (in.step() == ASK) {
-            send(ANSWER, address, wire.commonVersion(), in.challenge(), nowNs);
+            send(ANSWER, address, in.challenge(), nowNs);
             if (isMember && !isCurrent) {
                 // The peer may be a new process, and its confirmation may be lost.
                 askDueNs[sender] = Math.min(askDueNs[sender], nowNs + retryNs);
             }
         } else if (isMember ? peers.isFresh(sender, nowNs) : isCurrent) {
             if (in.step() == ANSWER) {
-                send(CONFIRM, address, wire.commonVersion(), in.challenge(), nowNs);
+                send(CONFIRM, address, in.challenge(), nowNs);
             }
             if (isMember) {
                 onMember(sender, nowNs);
@@ -161,23 +159,11 @@ public final class PeerHandshake {
         return list != null;
     }
 
-    /**
-     * Until the raise, a silent peer is greeted in each form in turn. One that is known to encrypt needs only that form: if it goes
-     * back to version 8, its own greeting shows that.
-     */
-    private int versionToTry(int peer) {
-        int known = challenges.versionWith(peer);
-        boolean isOldFormsTurn = unanswered[peer]++ % 2 == (known == 0 ? 1 : 0);
-        return known < Encryption.SINCE_VERSION && isOldFormsTurn
-                ? peers.wire.oldestVersion()
-                : Encryption.SINCE_VERSION;
-    }
-
     private void tellMembers(long address, long nowNs) {
         MemberList list = StreamId.differ(in.streamId(), streamId.getAsLong()) ? null : gossip.onGreeting(in, nowNs);
         if (list != null) {
             MemberDirectory.beginDatagram(peers.wire, node.id(), list);
-            peers.wire.sendToPeer(peers.socket, address, key, peers.wire.commonVersion(), in.challenge());
+            peers.wire.sendToPeer(peers.socket, address, key, in.challenge());
         }
     }
 
@@ -189,7 +175,6 @@ public final class PeerHandshake {
         heardEchoes[sender] = echo;
         heardNs[sender] = nowNs;
         askDueNs[sender] = nowNs + renewalNs;
-        unanswered[sender] = 0;
         if (StreamId.differ(in.streamId(), streamId.getAsLong())) {
             node.greetedBy().remove(in.sender());
             // Without the peer's challenge, nothing else that this node sends it is fresh. The peer does the same.
@@ -205,10 +190,6 @@ public final class PeerHandshake {
         }
         node.greetedBy().add(in.sender());
         challenges.hold(sender, in.challenge(), peers.wire.commonVersion());
-        // A node greets all of its peers, so it need expect version 8 only once it has met that.
-        if (peers.wire.commonVersion() < Encryption.SINCE_VERSION || peers.wire.isFromRaisedCluster()) {
-            peers.wire.heedVersions();
-        }
 
         long differences = digests.readDifferences(peers.wire);
         boolean isNews = listener.onDifferences(sender, differences);
@@ -249,7 +230,7 @@ public final class PeerHandshake {
         return may;
     }
 
-    private void send(byte step, long address, int version, long echo, long nowNs) {
+    private void send(byte step, long address, long echo, long nowNs) {
         Wire wire = peers.wire;
         wire.begin(out)
                 .sender(node.id())
@@ -260,6 +241,6 @@ public final class PeerHandshake {
                 .step(step);
         gossip.describeThisNode(out, nowNs);
         digests.appendTo(wire);
-        wire.sendToPeer(peers.socket, address, key, version, echo);
+        wire.sendToPeer(peers.socket, address, key, echo);
     }
 }

@@ -114,7 +114,7 @@ public final class Relay implements AutoCloseable {
             this.readers = new ReaderCensus(host, stream);
             replicatedState = new ReplicatedState(cluster.id(), settings.geometry());
             replicatedState.revokedKeys().followRenewals(Key::serialOf, LongUnaryOperator.identity());
-            replicatedState.version().tellOfEach(host.encryption()::onClusterVersion);
+            host.encryption().followClusterVersion(replicatedState.version()::inForce);
             DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
             ArchiveReader archive =
                     new ArchiveReader(host, terms, StrideSource.NONE, settings.geometry(), scheduler, null, _ -> -1);

@@ -29,7 +29,6 @@ import io.kestrel.server.ownership.StoreGuard;
 import io.kestrel.server.retention.ExpiryOrders;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.SharedStream;
-import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.util.Objects;
@@ -92,11 +91,7 @@ public final class NodeStorage implements AutoCloseable {
         this.chain = new Chain(node.geometry());
         this.replicatedState = new ReplicatedState(node.cluster().id(), node.geometry());
         replicatedState.revokedKeys().followRenewals(Key::serialOf, new RenewalCache(node.key())::renewalOf);
-        replicatedState.version().tellOfEach(node.host().encryption()::onClusterVersion);
-        if (mode.has(StartMode.Flag.ALLOWS_UNENCRYPTED)) {
-            EncryptionMark.set(files, false);
-        }
-        EncryptionMark.apply(files, node.host().encryption());
+        node.host().encryption().followClusterVersion(replicatedState.version()::inForce);
         this.markerMac = new AesMarkerMac(node);
         this.guard = coldStore == null
                 ? null
@@ -284,16 +279,5 @@ public final class NodeStorage implements AutoCloseable {
         }
         startup.finish();
         return findings;
-    }
-
-    /** Such a folder is marked only at a loss, as one that rejoins a cluster in mid-upgrade must shut nobody out. */
-    boolean isBackupFromBeforeEncryption() {
-        return mode.isFromBackup() && replicatedState.version().inForce() < Encryption.SINCE_VERSION;
-    }
-
-    /** For the disk writer's thread. */
-    void requireEncryption() {
-        node.host().encryption().onClusterVersion(Encryption.SINCE_VERSION);
-        EncryptionMark.setIfRoom(files);
     }
 }

@@ -212,9 +212,6 @@ public final class Replica {
             storage.guard.onFounded(history);
         }
         writer.order(() -> storage.founders.writeIfRoom(new Founding.Saved(history.id(), founding)));
-        if (storage.isBackupFromBeforeEncryption() && !storage.mode.has(StartMode.Flag.ALLOWS_UNENCRYPTED)) {
-            writer.order(storage::requireEncryption);
-        }
         unsettle();
     }
 

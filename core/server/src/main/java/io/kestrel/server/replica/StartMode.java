@@ -30,9 +30,7 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         TRUSTS_UNSIGNED,
         LAST_LOSS_IS_PENDING,
         KEEPS_EXPIRED,
-        DROPS_EXPIRED,
-        /** Programs that do not encrypt may come back with a backup from before the raise. */
-        ALLOWS_UNENCRYPTED
+        DROPS_EXPIRED
     }
 
     /** The operator's word on messages that an order has expired, and that an accepted loss would bring back. */
@@ -88,10 +86,6 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         return has(Flag.LAST_LOSS_IS_PENDING);
     }
 
-    public StartMode allowingUnencrypted() {
-        return with(Flag.ALLOWS_UNENCRYPTED);
-    }
-
     public Expired expired() {
         return has(Flag.KEEPS_EXPIRED) ? Expired.KEEP : has(Flag.DROPS_EXPIRED) ? Expired.DROP : Expired.UNSTATED;
     }
@@ -137,8 +131,7 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
 
     /** A flag that has served at an earlier start is no decision about the next loss, so this is a start without it. */
     public StartMode withFlagLeftOver() {
-        StartMode plain = (has(Flag.SKIPS_COLD_CHECK) ? NORMAL.skippingColdCheck() : NORMAL).from(origin);
-        return has(Flag.ALLOWS_UNENCRYPTED) ? plain.allowingUnencrypted() : plain;
+        return (has(Flag.SKIPS_COLD_CHECK) ? NORMAL.skippingColdCheck() : NORMAL).from(origin);
     }
 
     /** With a loss that was accepted, and whose history may or may not have begun. */

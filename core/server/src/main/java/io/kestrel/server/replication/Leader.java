@@ -148,12 +148,13 @@ final class Leader implements StatusService.ReadIndex {
 
     /** The newest version that every member is known to speak. */
     private int foundingVersion() {
-        int version =
-                Math.min(ClusterVersion.NEWEST, node.settings().impairment().foundingVersion());
+        int version = ClusterVersion.NEWEST;
         for (int peer = 0; peer < Membership.SLOTS; peer++) {
             version = peers.isPeer(peer) ? Math.min(version, peers.versionWith(peer)) : version;
         }
-        return Math.max(version, VersionRange.CURRENT.oldest());
+        return Math.min(
+                Math.max(version, VersionRange.CURRENT.oldest()),
+                node.settings().impairment().foundingVersion());
     }
 
     void onWonOnTrust() {

@@ -81,7 +81,7 @@ final class PeerDispatcher implements Socket.Listener {
     public void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
         if (type == Wire.MALFORMED) {
-            peers.mismatches.onRefused(wire, from, buffer, offset, length, nowNs);
+            peers.mismatches.onRefused(from, buffer, offset, length, nowNs);
         }
         boolean understood = roles.whyStopping() != null
                 || switch (type) {

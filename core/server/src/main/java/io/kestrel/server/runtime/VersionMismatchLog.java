@@ -2,7 +2,6 @@ package io.kestrel.server.runtime;
 
 import io.kestrel.transport.Address;
 import io.kestrel.transport.VersionRange;
-import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
 import java.util.Arrays;
 import java.util.List;
@@ -39,15 +38,13 @@ public final class VersionMismatchLog {
     }
 
     /** Takes a datagram that the wire has refused to open. */
-    public void onRefused(Wire wire, long from, DirectBuffer datagram, int offset, int length, long nowNs) {
+    public void onRefused(long from, DirectBuffer datagram, int offset, int length, long nowNs) {
         int sender = 0;
         while (sender < peers.length && resolver.applyAsLong(peers[sender]) != from) {
             sender++;
         }
         VersionRange theirs = nowNs < dueNs[sender] ? null : VersionRange.ofDatagram(datagram, offset, length);
-        VersionRange ours =
-                theirs == null ? null : new VersionRange(wire.oldestVersion(), VersionRange.CURRENT.newest());
-        if (theirs != null && !theirs.overlaps(ours)) {
+        if (theirs != null && !theirs.overlaps(VersionRange.CURRENT)) {
             dueNs[sender] = nowNs + GAP_NS;
             LOG.warn(
                     "Refusing a message of type {} from {}{}: it needs {}, and this build speaks {}; upgrade the older program,"
@@ -56,7 +53,7 @@ public final class VersionMismatchLog {
                     sender < peers.length ? "node " + sender + " at " : "",
                     Address.toString(from),
                     theirs,
-                    ours);
+                    VersionRange.CURRENT);
         }
     }
 }

@@ -52,7 +52,7 @@ public final class AdminService {
                 && statusService.ifAuthentic(grant, nowNs, key -> {
                     if (wire.read(in) && in.kind() < AdminChange.Kind.values().length && in.amount() >= 0) {
                         beginAnswer(leader, nowNs);
-                        wire.reply(peers.socket, from, key);
+                        wire.send(peers.socket, from, key);
                     }
                 });
     }

@@ -58,8 +58,7 @@ public final class StatusService {
         long lagNs(int slot, long nowNs);
     }
 
-    private record Waiting(
-            long from, long nonce, SharedKey sharedKey, int version, long sinceNs, int requestBytes, long stampNs) {}
+    private record Waiting(long from, long nonce, SharedKey sharedKey, long sinceNs, int requestBytes, long stampNs) {}
 
     private final NodeContext node;
     private final PeerChannel peers;
@@ -99,23 +98,17 @@ public final class StatusService {
         if (grant != null && replicatedState.isRevokedForGood(grant.keyId())) {
             return ifTagged(grant, nowNs, sharedKey -> {
                 peers.wire.begin(new RejectEncoder()).session(inquiry.nonce()).reason(Rejection.REVOKED.ordinal());
-                peers.wire.reply(peers.socket, from, sharedKey);
+                peers.wire.send(peers.socket, from, sharedKey);
             });
         }
         return ifAuthentic(grant, nowNs, sharedKey -> {
             if (inquiry.membersVersion() < node.directory().committed().version()) {
                 // The asker asks again at once, and then knows every node.
                 node.directory().beginDatagram(peers.wire, inquiry.nonce());
-                peers.wire.reply(peers.socket, from, sharedKey);
+                peers.wire.send(peers.socket, from, sharedKey);
             } else if (waiting.size() < MAX_WAITING) {
                 waiting.add(new Waiting(
-                        from,
-                        inquiry.nonce(),
-                        sharedKey,
-                        peers.wire.commonVersion(),
-                        nowNs,
-                        peers.wire.receivedBytes(),
-                        inquiry.stampNs()));
+                        from, inquiry.nonce(), sharedKey, nowNs, peers.wire.receivedBytes(), inquiry.stampNs()));
             }
         });
     }
@@ -153,7 +146,7 @@ public final class StatusService {
                             .beginDatagram(wire, in.nonce())
                             .challenge(peers.challenges.issue(nowNs))
                             .verdict((byte) verdict.ordinal());
-                    wire.reply(peers.socket, from, sharedKey);
+                    wire.send(peers.socket, from, sharedKey);
                 });
     }
 
@@ -233,6 +226,6 @@ public final class StatusService {
         state.counters().values().stream()
                 .limit(roomBytes / Long.BYTES)
                 .forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
-        wire.send(peers.socket, asker.from, asker.sharedKey, asker.version);
+        wire.send(peers.socket, asker.from, asker.sharedKey);
     }
 }
