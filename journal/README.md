@@ -332,3 +332,4 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [An independent check of holders, silence and withheld orders, with the other features](check-of-holders-and-silence.md)
 - [The check of 0.3.0, repeated after the last fixes](check-of-0.3.0-repeated.md)
 - [An independent check of the fixes since 900b635e](check-of-the-fixes-since-900b635e.md)
+- [Deleting wire version 8](deleting-version-8.md)

@@ -9,7 +9,7 @@ sessions, half of a feed's time went into looking at them. [The manual](../docs/
 |---|---|
 | One key for all readers | Any reader could forge the stream for the others. |
 | One fast keyed hash for all, and a short tag for each | A reader needs the hash's key, and can then make collisions. |
-| **SHA-256 once, and a short tag for each** | Built. [The argument](../docs/internals/security.md#one-digest-for-many-readers) needs no shared secret. |
+| **SHA-256 once, and a short tag for each** | Built. The argument needs no shared secret. |
 
 On a noisy host, a full tag took 342 ns, a short one 112, and the hash 1,204. Each reader pays for the hash too, so a relay shares digests only from eight readers on. Nodes, repairs and short turns keep the plain tag.
 

@@ -561,3 +561,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-1011: `verify --backup` passed a backup from which its service could not start](wrong-1011-a-backup-that-no-service-could-use.md)
 - [hang-1060: a stopping leader left before a rebooted node counted](hang-1060-a-node-left-before-the-copier-counted.md)
 - [other-1095: `seal` exited 0 though its head was not written](other-1095-output-that-was-not-written.md)
+- [hang-1061: one restored follower stopped a cluster in the middle of an upgrade](hang-1061-a-restored-follower-stopped-an-upgrade.md)
+- [access-1048: a restored cluster later admitted programs that do not encrypt](access-1048-a-restored-cluster-forgot-to-encrypt.md)
