@@ -14,9 +14,6 @@ import java.util.concurrent.TimeUnit;
 final class AttemptSender {
     private static final long AGAIN_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** What each attempt asks for. A leader of version 8 ignores it, so a test clears it to meet such a leader. */
-    long flags = Request.TAKES_LOOKING_UP;
-
     private final RequestTracker requests;
     private final KnownLeader leader;
     private final UplinkLimit uplink;
@@ -56,7 +53,7 @@ final class AttemptSender {
                 return 0;
             }
             long at = leader.pipe.written();
-            Request.putHeader(leader.pipe.out(), at, Request.BEGIN, leader.epoch, attempt, flags, 0);
+            Request.putHeader(leader.pipe.out(), at, Request.BEGIN, leader.epoch, attempt, Request.TAKES_LOOKING_UP, 0);
             leader.pipe.write(Request.HEADER_BYTES);
             beginDueNs = Long.MAX_VALUE;
             prober.waitFrom(nowNs);
@@ -75,7 +72,7 @@ final class AttemptSender {
         } else if (kind == Answer.BEGUN) {
             begun = value == attempt;
         } else if (begun && kind == Answer.AGAIN) {
-            requests.onAgain(value);
+            requests.onAgain();
             beginAgain(nowNs + AGAIN_NS);
         } else if (begun) {
             leader.keepToStream();

@@ -44,7 +44,6 @@ final class RequestTracker {
 
     private final MessageSettler messages;
     private final OpenRequests openings;
-    private final LastNumberQueries queries = new LastNumberQueries();
     private final LongPredicate skips = this::skips;
     private final UnsafeBuffer view = new UnsafeBuffer();
 
@@ -161,20 +160,16 @@ final class RequestTracker {
     }
 
     void resendAll() {
-        queries.resendAll();
         outbox.resendAll();
     }
 
     int sendInto(Pipe pipe) {
-        int count = queries.sendInto(pipe);
-        return queries.hasUnsent()
-                ? count
-                : count + outbox.sendInto(pipe, skips, !attended.isEmpty() || awaitsLookUp());
+        return outbox.sendInto(pipe, skips, !attended.isEmpty() || awaitsLookUp());
     }
 
     /** How long the oldest request has waited, if it has been sent and the next answer is its own. */
     long waitedNs() {
-        return outbox.awaitsAnswer() && !queries.awaitsAnswer() && !outbox.firstWasSkipped()
+        return outbox.awaitsAnswer() && !outbox.firstWasSkipped()
                 ? nowNs - (outbox.firstDeadlineNs() - timeoutNs)
                 : Long.MAX_VALUE;
     }
@@ -182,7 +177,7 @@ final class RequestTracker {
     void onAnswer(Answer kind, int count, long value) {
         looksUpUntilNs = kind == Answer.LOOKING_UP ? nowNs + LOOK_UP_NEWS_NS : looksUpUntilNs;
         long position = value;
-        for (int i = queries.onAnswer(kind, count, value); i < count; i++) {
+        for (int i = 0; i < count; i++) {
             settleSkipped();
             if (!outbox.awaitsAnswer()) {
                 return;
@@ -201,24 +196,10 @@ final class RequestTracker {
         }
     }
 
-    /**
-     * The leader has ended the attempt at the oldest request. If that is a message, the leader has said how far its
-     * client has got. A leader of version 8 answers so in the place of {@link Answer#LOOKING_UP}.
-     */
-    void onAgain(long lastSeq) {
+    /** The leader has ended the attempt at the oldest request. */
+    void onAgain() {
         settleSkipped();
-        long at = outbox.first();
-        if (!outbox.awaitsAnswer() || !Request.isMessage(Request.type(ring, at))) {
-            outbox.startSlowly();
-        } else if (Request.seq(ring, at) <= lastSeq) {
-            SequenceWindow window = ownerOf(at).window;
-            // This message's answer was lost, and so probably were other publishers'. Each would take a round trip to
-            // find out.
-            if (!window.twin && outbox.firstWasGivenUp() && !window.isInStream(Request.seq(ring, at))) {
-                queries.askFor(publishers.all);
-            }
-            looksUpUntilNs = nowNs + LOOK_UP_NEWS_NS;
-            messages.settle(ownerOf(at), Answer.LOOKING_UP, lastSeq, nowNs);
+        if (!outbox.awaitsAnswer() || !Request.isMessage(Request.type(ring, outbox.first()))) {
             outbox.startSlowly();
         }
     }

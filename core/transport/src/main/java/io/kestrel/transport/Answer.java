@@ -55,7 +55,7 @@ public enum Answer {
     HOLDER(25),
     /**
      * The number is in the stream, and the leader is fetching its first copy: send it again soon. Unlike {@link #AGAIN}, it does not
-     * end the attempt. Only a connection that {@link Request#TAKES_LOOKING_UP} is told so. The value is the client's last number.
+     * end the attempt. The value is the client's last number.
      */
     LOOKING_UP(26),
     /** Unasked, and at once: the ID of the stream in which the next {@link #LEADING} is. */

@@ -19,7 +19,7 @@ public final class Request {
     /** Starts afresh with the leader of the epoch in {@code client}; {@code seq} numbers the attempt. */
     public static final int BEGIN = 1;
 
-    /** A flag in the token of a {@link #BEGIN}: the connection knows {@link Answer#LOOKING_UP}. */
+    /** A flag in the token of a {@link #BEGIN}: without it, a leader of 0.3.0 never answers {@link Answer#LOOKING_UP}. */
     public static final long TAKES_LOOKING_UP = 1;
 
     public static final int MESSAGE = 2;

@@ -10,6 +10,7 @@ import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.Counterfeit;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.transport.Address;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +49,7 @@ class EncryptedClusterTest {
             .impairment(Impairment.foundingAt(OLD))
             .multicast(Address.of(0xEFC0_0001, 7500))
             .build());
+    private final Machine relayHost = rig.fabric.addMachine();
     private final List<Datagram> recording = new ArrayList<>();
 
     EncryptedClusterTest() {
@@ -113,11 +116,12 @@ class EncryptedClusterTest {
     }
 
     private boolean isFromServer(Datagram datagram) {
-        return Address.ip(datagram.from()) != Address.ip(rig.outside.address(0));
+        return Stream.concat(rig.hosts.stream(), Stream.of(relayHost))
+                .anyMatch(host -> Address.ip(host.address(0)) == Address.ip(datagram.from()));
     }
 
     private Relay startRelay() {
-        Program program = rig.fabric.addMachine().start("relay");
+        Program program = relayHost.start("relay");
         Relay relay = new Relay(
                 program.host(),
                 rig.cluster,

@@ -3,7 +3,6 @@ package io.kestrel.checks;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
-import io.kestrel.client.PlainClient;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Via;
 import io.kestrel.sim.world.Machine;
@@ -52,10 +51,6 @@ final class Flow implements Publisher.Listener {
                             defaults.timeoutNs(),
                             defaults.outboxBytes()));
             program.run(this);
-        }
-
-        void meetOlderLeaders() {
-            PlainClient.meetOlderLeaders(connection);
         }
 
         boolean isRelayed() {

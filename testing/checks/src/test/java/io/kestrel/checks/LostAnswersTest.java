@@ -25,7 +25,6 @@ class LostAnswersTest {
     private final Rig rig = new Rig(
             Rig.realisticSettings(Map.of()).toBuilder().segmentBytes(1 << 20).build());
     private final Machine far = rig.fabric.addMachine();
-    private boolean areLeadersOlder;
 
     @ParameterizedTest
     @ValueSource(ints = {3, 8})
@@ -93,26 +92,6 @@ class LostAnswersTest {
         assertThat(flows).allMatch(flow -> flow.bytes() > 0);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {3, 8})
-    void everyGatewayIsServedAgainSoonByALeaderOfVersionEight(int cutSeconds) {
-        areLeadersOlder = true;
-        everyGatewayIsServedAgainSoonAfterTheCut(cutSeconds);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {3, 8})
-    void distantGatewaysDoNotTakeARoundTripEachFromALeaderOfVersionEight(int cutSeconds) {
-        areLeadersOlder = true;
-        distantGatewaysDoNotTakeARoundTripEach(cutSeconds);
-    }
-
-    @Test
-    void gatewayThatWasFencedMeanwhileIsToldSoByALeaderOfVersionEight() {
-        areLeadersOlder = true;
-        gatewayThatWasFencedMeanwhileIsToldSoAndTakesNoneOfItsSuccessorsNumbers();
-    }
-
     private List<Flow> startDistantFlows(boolean twins) {
         rig.hosts.forEach(host -> rig.fabric.lengthen(host, far, 80 * MS));
         List<Flow> flows = startFlows(DISTANT_GATEWAYS, twins, 80 * MS);
@@ -122,9 +101,6 @@ class LostAnswersTest {
 
     private List<Flow> startFlows(int count, boolean twins, long gapNs) {
         Flow.Socket shared = new Flow.Socket(rig, far, rig.cluster, rig.key(Grant.Role.PUBLISH, 0, count - 1));
-        if (areLeadersOlder) {
-            shared.meetOlderLeaders();
-        }
         return IntStream.range(0, count)
                 .mapToObj(client -> shared.steady(client, twins, 200, gapNs))
                 .toList();

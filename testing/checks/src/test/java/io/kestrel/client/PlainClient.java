@@ -157,11 +157,6 @@ public final class PlainClient {
         return new Subscription(host, cluster, key, from, StreamId.UNKNOWN, filter, Kestrel.Options.DEFAULTS);
     }
 
-    /** Has every leader answer that connection as one of version 8 would. */
-    public static void meetOlderLeaders(Connection connection) {
-        connection.attempts.flags = 0;
-    }
-
     /** What {@link Subscription#lastNumber} and {@link Kestrel#messageCount} rest on. */
     public static long lastNumberOf(Subscriber subscriber) {
         return subscriber.lastNumber();

@@ -46,8 +46,8 @@ public final class Outbox {
     /** Entries before this have been reported as unknown. */
     private long givenUp;
 
-    /** The entry that followed the last one for whose look-up a leader ended the attempt, or -1. */
-    private long lookedUp = -1;
+    /** The entry that followed the last one at which a leader ended the attempt, or -1. */
+    private long endedAt = -1;
 
     public Outbox(Ring ring) {
         this.ring = ring;
@@ -123,12 +123,12 @@ public final class Outbox {
     }
 
     /**
-     * Slow start. A leader of version 8 drops all that follows a retry which it must look up, and any request that is
+     * Slow start. A leader drops all that follows an opening or a command which it cannot rule on yet, and any request that is
      * resent may be one. So the window restarts at one request, and doubles in each round trip.
      */
     private long sendableEnd() {
-        boolean mayNeedLookUp = head == lookedUp || (lookedUp >= 0 && head < sentBefore);
-        return mayNeedLookUp ? Math.min(tail, head + 1 + (head - lookedUp)) : tail;
+        boolean mayEndAgain = head == endedAt || (endedAt >= 0 && head < sentBefore);
+        return mayEndAgain ? Math.min(tail, head + 1 + (head - endedAt)) : tail;
     }
 
     public void resendAll() {
@@ -137,7 +137,7 @@ public final class Outbox {
     }
 
     public void startSlowly() {
-        lookedUp = isEmpty() ? -1 : head;
+        endedAt = isEmpty() ? -1 : head;
     }
 
     /** Whether the oldest request was passed over, so that no answer to it will come. */

@@ -15,9 +15,6 @@ public final class Envelope {
     private static final int COST_BYTES = 32;
     private static final int SHARE_BYTES = 36;
 
-    /** The top bit of the requests' length. */
-    private static final int TAKES_LOOKING_UP = Integer.MIN_VALUE;
-
     private Envelope() {}
 
     /** {@code slot} and {@code ticket} name a session and its attempt. A reply starts with the same three fields. */
@@ -31,15 +28,6 @@ public final class Envelope {
         ring.putInt(at + REQUEST_BYTES, requestBytes);
         ring.putLong(at + KEY_ID, keyId);
         ring.putLong(at + FORWARDED_NS, nowNs);
-    }
-
-    /** After {@link #putContents}: the session's attempt began with {@link io.kestrel.transport.Request#TAKES_LOOKING_UP}. */
-    static void markTakesLookingUp(Ring ring, long at) {
-        ring.putInt(at + REQUEST_BYTES, ring.getInt(at + REQUEST_BYTES) | TAKES_LOOKING_UP);
-    }
-
-    public static boolean takesLookingUp(Ring ring, long at) {
-        return (ring.getInt(at + REQUEST_BYTES) & TAKES_LOOKING_UP) != 0;
     }
 
     static void putCharges(Ring ring, long at, int costBytes, int shareBytes) {
@@ -71,7 +59,7 @@ public final class Envelope {
 
     /** Of the whole envelope, with its header. */
     public static int bytes(Ring ring, long at) {
-        return HEADER_BYTES + (ring.getInt(at + REQUEST_BYTES) & ~TAKES_LOOKING_UP);
+        return HEADER_BYTES + ring.getInt(at + REQUEST_BYTES);
     }
 
     public static long keyId(Ring ring, long at) {

@@ -90,7 +90,6 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
     private int ticket;
 
     private int epoch;
-    private boolean takesLookingUp;
 
     /** Null until it has stopped forwarding. */
     private BooleanSupplier isDrained;
@@ -366,7 +365,6 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
             if (Request.type(out, at) == Request.BEGIN) {
                 // What this envelope holds so far was for the attempt that has just been given up.
                 begin(Request.client(out, at), Request.seq(out, at), lane.nextTicket());
-                takesLookingUp = (Request.token(out, at) & Request.TAKES_LOOKING_UP) != 0;
                 isServing = false;
                 break;
             }
@@ -377,9 +375,6 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         if (isServing && taken > 0) {
             Envelope.putAddress(out, to.written(), slot, ticket, epoch);
             Envelope.putContents(out, to.written(), taken, keyId(), nowNs);
-            if (takesLookingUp) {
-                Envelope.markTakesLookingUp(out, to.written());
-            }
             Envelope.putCharges(out, to.written(), costBytes, (int) (tags.top() - topTag));
             account.onForwarded(Envelope.HEADER_BYTES + taken);
             to.write(Envelope.HEADER_BYTES + taken);

@@ -88,7 +88,6 @@ public final class RequestProcessor {
     private long roomEnd;
     private int sequenced;
     private long value;
-    private boolean takesLookingUp;
 
     /** The generation of the twin whose copy a retry was last compared with, or 0. */
     private int comparedAuthor;
@@ -143,11 +142,6 @@ public final class RequestProcessor {
             return Long.MAX_VALUE;
         }
         return majority.end() < room.end() ? Math.min(limit, majority.end()) : limit;
-    }
-
-    /** Says whether the requests that follow are of a connection that {@link Request#TAKES_LOOKING_UP}. */
-    void setTakesLookingUp(boolean takes) {
-        takesLookingUp = takes;
     }
 
     /** How many messages it has appended in this batch. */
@@ -292,7 +286,7 @@ public final class RequestProcessor {
 
     private Answer askToWait(ClientRecord client) {
         value = client.lastSeq();
-        return takesLookingUp ? Answer.LOOKING_UP : Answer.AGAIN;
+        return Answer.LOOKING_UP;
     }
 
     /** A flipped bit in the first copy must not be blamed on the client. Returns false if there is no time to check now. */

@@ -359,7 +359,6 @@ public final class Sequencer implements IngressScheduler.Sink {
     private Answer answerRequests(int lane, Ring in, long envelope) {
         int session = Envelope.slot(in, envelope) * sequencerPipes.length + lane;
         long end = envelope + Envelope.bytes(in, envelope);
-        requestProcessor.setTakesLookingUp(Envelope.takesLookingUp(in, envelope));
         Answer run = null;
         long runValue = 0;
         long runEnd = 0;
