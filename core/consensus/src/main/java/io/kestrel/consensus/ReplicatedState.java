@@ -186,6 +186,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
      */
     public void applyOnlyRevocations(Batch committed) {
         revocations.onCommit(committed.end());
+        version.onCommit(committed.end());
         while (committed.nextFrame()) {
             if (!committed.isMessage()) {
                 Frame.requireReadable(committed);
