@@ -24,7 +24,7 @@ set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/kestrel)
 install(TARGETS kestrel EXPORT kestrel)
 install(FILES include/kestrel.h TYPE INCLUDE)
 install(EXPORT kestrel NAMESPACE kestrel:: FILE kestrel-config.cmake DESTINATION ${package_folder})
-write_basic_package_version_file(kestrel-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(kestrel-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/kestrel-config-version.cmake DESTINATION ${package_folder})
 
 # The pkg-config file finds the header from its own place, so any --prefix works.
