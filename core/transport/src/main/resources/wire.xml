@@ -440,6 +440,8 @@
     <field name="choicePosition" id="7" type="int64" description="If its history began by undoing an order, where the stream starts. Otherwise where the order ends with which it began"/>
     <field name="choiceKeeps" id="8" type="int8" description="Whether its history began by undoing an order"/>
     <field name="answer" id="9" type="int8" description="Its --expired: 0 if unstated, 1 for drop, 2 for keep"/>
+    <field name="heldEnd" id="10" type="int64" sinceVersion="10" description="How far it holds the stream from heldFrom with no gap"/>
+    <field name="joinedFrom" id="11" type="int64" sinceVersion="10" description="From where it holds the stream up to its log's end with no gap"/>
   </sbe:message>
   <sbe:message name="Revocations" id="42" description="Under the same key as an Announcement. Followed by IDs of revoked keys">
     <field name="sender" id="1" type="int32"/>
@@ -537,6 +539,8 @@
     <field name="dueStart" id="62" type="int64" sinceVersion="9" description="Where the stream starts by what this node has let go. The leader logs the furthest"/>
     <field name="clusterVersion" id="63" type="int32" sinceVersion="9"/>
     <field name="withheldEnd" id="64" type="int64" sinceVersion="9" description="The furthest order of an earlier release that this node has or has heard of"/>
+    <field name="isOldestUnexpired" id="65" type="int8" sinceVersion="10" description="The log's start has passed this node's oldest segment, though that is not due to expire"/>
+    <field name="soleHolders" id="66" type="int16" sinceVersion="10" description="From a leader to a tool: a bit for each slot whose member may hold unexpired messages that no other has"/>
   </sbe:message>
   <sbe:message name="RangeQuery" id="52" blockLength="80" description="From a peer: the range lies within one stride">
     <field name="nonce" id="1" type="int64"/>

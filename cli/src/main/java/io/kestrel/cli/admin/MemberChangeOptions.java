@@ -1,5 +1,8 @@
 package io.kestrel.cli.admin;
 
+import io.kestrel.client.Cluster;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.server.audit.RemovalCheck;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.cluster.Operator;
@@ -65,6 +68,19 @@ final class MemberChangeOptions {
                 ? " An even number survives no more failures than one fewer, so promote or remove another."
                 : "";
         output.print(success.apply(change.subjectIn(list), list) + " The voters are " + voters + "." + warning, json);
+    }
+
+    /** A removal that is done already, or that the leader will refuse, is left to {@link #make}. */
+    void requireOthersToHoldAllOf(int id) {
+        Operator operator = client.operator();
+        NodeState _ = operator.requireLeader(timeout);
+        Cluster cluster = operator.cluster();
+        MemberList list = cluster.memberList();
+        if (client.key().grant().mayAdminister()
+                && list.contains(id)
+                && MemberChange.remove(id).objectionIn(list, MemberList.SLOTS).isEmpty()) {
+            RemovalCheck.requireOthersToHoldAll(Hosts.of(cluster), cluster, client.key(), id, timeout.toNanos());
+        }
     }
 
     private void awaitCommit(Operator operator, MemberChange change) {

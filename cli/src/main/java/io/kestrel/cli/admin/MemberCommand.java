@@ -1,5 +1,6 @@
 package io.kestrel.cli.admin;
 
+import picocli.CommandLine.Option;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.cluster.Operator;
@@ -125,8 +126,18 @@ public final class MemberCommand {
         @Mixin
         MemberChangeOptions options;
 
+        /**
+         * Lets the only holder of the oldest messages go. Off, because those are then lost. Turn it on if that member's disk is gone,
+         * or if the stream is meant to get shorter. See journal/the-streams-start.md.
+         */
+        @Option(names = "--drop-oldest", description = "Go on even if no other member has the oldest messages that this one keeps.")
+        boolean dropsOldest;
+
         @Override
         public void run() {
+            if (!dropsOldest) {
+                options.requireOthersToHoldAllOf(id);
+            }
             options.make(MemberChange.remove(id), (_, _) -> "Node " + id + " is removed.");
         }
     }

@@ -89,7 +89,7 @@ public final class Retention {
             return 0;
         }
 
-        /** No peer that answers has anything before this on its disk; negative if none answers. */
+        /** No other voter that answers has anything before this on its disk; negative if none answers. */
         default long peersOldest() {
             return -1;
         }
@@ -117,6 +117,7 @@ public final class Retention {
 
     private volatile long soonDueEnd;
     private long agedEnd;
+    private long unexpiredFrom = NEVER;
 
     public Retention(
             Segments segments,
@@ -220,6 +221,11 @@ public final class Retention {
         return agedEnd > 0 && startAges.mayExpireBefore(agedEnd) ? agedEnd : 0;
     }
 
+    /** Where the log starts, if the record of {@link Expiry} has passed that although nothing here is due to go; or else {@link Long#MAX_VALUE}. */
+    public long unexpiredFrom() {
+        return unexpiredFrom;
+    }
+
     /** For any thread: the cold tier is so far behind that publishers are held to its speed. */
     public boolean isShort() {
         return gauge.isShort();
@@ -290,6 +296,8 @@ public final class Retention {
         if (oldest == oldestAtStart && oldest > agedEnd && custody.heldEnd() < 0 && startAges.mayExpireBefore(oldest)) {
             agedEnd = oldest;
         }
+        boolean isPassed = !expires && !makesRoom && segments.expiry().end() > oldest;
+        unexpiredFrom = isPassed && isKnownToBeYoung(oldest + geometry.segmentBytes(), nowNs) ? oldest : NEVER;
         long lastSegment = geometry.segmentStart(Math.max(0, Math.min(durable, reader.commit()) - 1));
         soonDueEnd = Math.min(segments.oldest() + geometry.bytesOf(recycledNs.size()), lastSegment);
         long wantedBytes = filesEnd - segments.oldest();
@@ -297,6 +305,12 @@ public final class Retention {
                 && (wantedBytes + segments.aside().bytesBefore(NEVER) > sizeLimitBytes()
                         || wantedBytes > gauge.capacityBytes());
         return asideExpiry.releaseOne(isOverBudget, isFull(durable), settled, resets) || expires;
+    }
+
+    /** That no majority has found a segment too old shows little, as one may be out of reach. So this host's own clock must agree. */
+    private boolean isKnownToBeYoung(long end, long nowNs) {
+        SegmentStart start = reader.isCurrent(nowNs) && !segments.damaged().hasAnyIn(0, end) ? ages.startOf(end) : null;
+        return start != null && !ages.mayExpireBefore(end) && !rule.looksTooOld(start.timestampNs());
     }
 
     private boolean expiresByAge(long end, long durable, long nowNs) {

@@ -1,5 +1,10 @@
 package io.kestrel.archive;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.io.IOException;
@@ -27,6 +32,11 @@ public final class SetAside {
     private static final int POSITION_DIGITS = 16;
     private static final Pattern NAME = Pattern.compile("[0-7]\\p{XDigit}{15}\\.\\d+(?:\\.(\\d{1,10}))?\\.aside");
 
+    private record Runs(int changes, NavigableMap<Long, Long> ends) {}
+
+    private final AtomicInteger changes = new AtomicInteger();
+    private volatile Runs runs = new Runs(0, Collections.emptyNavigableMap());
+
     private final Disk disk;
     private final Geometry geometry;
     private final NavigableSet<String> names = new ConcurrentSkipListSet<>();
@@ -47,6 +57,21 @@ public final class SetAside {
         return segmentOf(name) + (hasTail ? Long.parseLong(parts.group(1)) : geometry.segmentBytes());
     }
 
+    /** The end of each range of committed bytes that has no gap, by its start. There may be very many files, so the result is remembered. */
+    public Map<Long, Long> runs() {
+        int seen = changes.get();
+        if (runs.changes != seen) {
+            NavigableMap<Long, Long> ends = new TreeMap<>();
+            for (String name : names) {
+                Map.Entry<Long, Long> last = ends.lastEntry();
+                boolean joins = last != null && last.getValue() >= segmentOf(name);
+                ends.merge(joins ? last.getKey() : segmentOf(name), tailStart(name), Math::max);
+            }
+            runs = new Runs(seen, Collections.unmodifiableNavigableMap(ends));
+        }
+        return runs.ends;
+    }
+
     public boolean isEmpty() {
         return names.isEmpty();
     }
@@ -61,6 +86,7 @@ public final class SetAside {
     public synchronized void release(String name) {
         disk.delete(name);
         names.remove(name);
+changes.incrementAndGet();
     }
 
     /** The first file of that segment as a stride source, or null if there is none. */
@@ -125,6 +151,7 @@ public final class SetAside {
     void onListed(String name) {
         if (NAME.matcher(name).matches()) {
             names.add(name);
+changes.incrementAndGet();
         }
     }
 
@@ -137,6 +164,7 @@ public final class SetAside {
             throw new UncheckedIOException(e.getMessage(), e.getCause());
         }
         names.add(name);
+changes.incrementAndGet();
     }
 
     /**
@@ -179,6 +207,7 @@ public final class SetAside {
             }
             disk.syncFolder();
             names.add(name);
+changes.incrementAndGet();
         }
     }
 
@@ -201,6 +230,7 @@ public final class SetAside {
         try (Disk.File file = disk.open(name)) {
             if (file == null) {
                 names.remove(name);
+changes.incrementAndGet();
             }
             return file != null;
         } catch (Disk.CannotOpen _) {

@@ -24,7 +24,7 @@ public final class LoggedExpiry extends LoggedValue<LoggedExpiry.State> {
      *
      * @param history the ID of the history that wrote this. Its order binds no other, as a restore may be meant to undo it
      * @param orderedEnd an operator has ordered that all before this offset expires
-     * @param start all before this offset has expired. Within a history it never falls
+     * @param start all before this offset has expired. Within a history it falls only from version 10 on, to what a member still holds
      * @param sizeLimits by member's ID, how many segments that keeps. A member without an entry keeps everything
      */
     public record State(long history, long orderedEnd, long start, Map<Integer, Integer> sizeLimits) {
@@ -89,7 +89,7 @@ public final class LoggedExpiry extends LoggedValue<LoggedExpiry.State> {
         State last = inForce();
         if (isChanging()
                 || next.orderedEnd > next.start
-                || (next.history == last.history && (next.orderedEnd < last.orderedEnd || next.start < last.start))) {
+                || (next.history == last.history && next.orderedEnd < last.orderedEnd)) {
             throw new IllegalStateException(next + " cannot follow " + latest());
         }
         long position = appender.claim(Frame.EXPIRY, 0, 0, next.bytes());

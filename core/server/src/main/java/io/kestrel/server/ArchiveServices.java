@@ -57,11 +57,11 @@ final class ArchiveServices {
         this.start = new StreamStart(
                 node,
                 peers,
-                storage.replicatedState.expiry(),
+                storage.replicatedState,
                 storage.expiryOrders,
                 storage.segments,
                 storage::knownCommit);
-        this.proposer = new ExpiryProposer(node, storage.replicatedState, storage.expiryOrders, start, leads);
+        this.proposer = new ExpiryProposer(node, storage.replicatedState, storage.expiryOrders, peers, start, leads);
         this.node = node;
         this.resources = resources;
         this.storage = storage;

@@ -127,6 +127,6 @@ final class Housekeeping extends TimedWorker {
         }
         delay.review(() -> archive.cold.secondSegmentStart(retention));
         grace.review();
-        archive.start.onReview(retention.sizeLimitBytes(), retention.agedEnd());
+        archive.start.onReview(retention);
     }
 }

@@ -52,7 +52,7 @@ class LoggedExpiryTest extends LossScenario {
 
         assertThatThrownBy(() -> operator.expireBefore(CUT)).hasMessageContaining("kestrel raise-version");
         send(operator.orderBefore(CUT));
-        raiseVersion();
+        new Recoveries(cluster).raiseVersion();
         requireStart(0);
 
         operator.expireBefore(CUT);
@@ -78,7 +78,7 @@ class LoggedExpiryTest extends LossScenario {
         assertThat(cluster.trace).anyMatch(line -> line.contains("node 2") && line.contains("An operator has ordered"));
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() == CUT);
 
-        raiseVersion();
+        new Recoveries(cluster).raiseVersion();
 
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() == CUT);
         requireStart(CUT);
@@ -115,7 +115,7 @@ class LoggedExpiryTest extends LossScenario {
                 .awaitOrError(writer.acknowledged.lastKey());
         assertThat(rest.delivered).isEqualTo(writer.acknowledged.tailMap(CUT));
 
-        raiseVersion();
+        new Recoveries(cluster).raiseVersion();
         requireWithheld();
         operator.expireBefore(CUT);
         cluster.world.runFor(25 * SECOND);
@@ -220,7 +220,7 @@ class LoggedExpiryTest extends LossScenario {
             cluster.world.runFor(SECOND);
         }
         cluster.world.runFor(2 * SECOND);
-        raiseVersion();
+        new Recoveries(cluster).raiseVersion();
 
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() == CUT);
         requireStart(CUT);
@@ -534,18 +534,6 @@ class LoggedExpiryTest extends LossScenario {
         new ArchiveStatusClient(host, host.networks().get(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), _ -> {})
                 .order(order);
         cluster.world.runFor(SECOND);
-    }
-
-    private void raiseVersion() {
-        Host host = cluster.outside.start("raise-version").host();
-        AdminClient client = new AdminClient(
-                host,
-                host.networks().get(),
-                cluster.cluster,
-                cluster.key(Grant.Role.ADMIN, 0),
-                AdminChange.raiseVersion(ClusterVersion.NEWEST));
-        cluster.await("the version is raised", () -> client.poll() >= 0 && client.isDone());
-        cluster.world.runFor(2 * SECOND);
     }
 
     private void startWithSmallDisk(Site site) {

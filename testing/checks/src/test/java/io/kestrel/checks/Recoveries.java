@@ -1,5 +1,9 @@
 package io.kestrel.checks;
 
+import io.kestrel.sim.world.World;
+import io.kestrel.log.ClusterVersion;
+import io.kestrel.client.status.AdminClient;
+import io.kestrel.client.status.AdminChange;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -141,5 +145,17 @@ record Recoveries(Disaster cluster) {
                 tool, tool.networks().get(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), change);
         cluster.await("the members have changed", () -> client.poll() >= 0 && client.isDone());
         return client.cluster();
+    }
+
+    void raiseVersion() {
+        Host host = cluster.outside.start("raise-version").host();
+        AdminClient client = new AdminClient(
+                host,
+                host.networks().get(),
+                cluster.cluster,
+                cluster.key(Grant.Role.ADMIN, 0),
+                AdminChange.raiseVersion(ClusterVersion.NEWEST));
+        cluster.await("the version is raised", () -> client.poll() >= 0 && client.isDone());
+        cluster.world.runFor(2 * World.SECOND);
     }
 }

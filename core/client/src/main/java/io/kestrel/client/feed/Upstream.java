@@ -136,6 +136,13 @@ public final class Upstream implements AutoCloseable {
         statusSender.isStandby = true;
     }
 
+    /** It reads from those of its sources only while no other will do. */
+    public void useAsLastResort(List<Long> addresses) {
+        for (FeedSource source : sourceSelector.sources) {
+            source.isLastResort = addresses.contains(source.address);
+        }
+    }
+
     /** Tells the sources where this relay listens, so that an operator can find its readers. */
     public void markAsRelayAt(long listenAddress) {
         statusSender.relayAddress = Address.of(Address.ip(listenAddress), Address.port(listenAddress));

@@ -63,13 +63,12 @@ public final class ManualExpiry implements AutoCloseable {
         if (history == null) {
             throw new KestrelException("No node supplies the stream; see `kestrel status`.");
         }
-        boolean hasColdTier = answers.values().stream().anyMatch(node -> node.storedEnd() >= 0)
-                || cluster.settings().cold().exists();
+        // The stream may start before every disk does: in the cold tier, or with a part that is missing.
         long start = silentMemberMayKeepMore()
                 ? 0
                 : answers.values().stream()
                         .filter(node -> node.history() == leader.history())
-                        .mapToLong(node -> hasColdTier ? Math.min(node.oldest(), leader.expiredEnd()) : node.oldest())
+                        .mapToLong(node -> Math.min(node.oldest(), leader.expiredEnd()))
                         .min()
                         .orElseThrow();
         long limit = Math.max(0, Retention.expirableEnd(geometry, leader.commit()));

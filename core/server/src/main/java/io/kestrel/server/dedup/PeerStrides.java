@@ -86,7 +86,7 @@ final class PeerStrides {
     void fetch(LoadedStride stride, long nowNs) {
         if (upstream == null) {
             ring = new Ring(node.host().memory().allocate(geometry.strideBytes()));
-            upstream = node.memberUpstream(network);
+            upstream = node.peerUpstream(network);
         }
         into = stride;
         isConnected = true;
@@ -141,7 +141,7 @@ final class PeerStrides {
         Place start = upstream.place();
         if (start != null || nowNs >= deadlineNs) {
             boolean isFound = start != null && start.result() == Place.Result.FOUND;
-            oldest = geometry.segmentStart(isFound ? start.batch() : archives.oldest());
+            oldest = geometry.segmentStart(isFound ? start.batch() : archives.oldestOnVoters());
             oldestUntilNs = nowNs + LINGER_NS;
         }
         return start != null;

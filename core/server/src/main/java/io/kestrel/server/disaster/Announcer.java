@@ -1,5 +1,8 @@
 package io.kestrel.server.disaster;
 
+import io.kestrel.server.retention.ArchiveStatus.Span;
+import io.kestrel.server.retention.Holdings;
+import io.kestrel.server.retention.HeldRanges;
 import io.kestrel.archive.LogBreak;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Membership;
@@ -135,7 +138,9 @@ final class Announcer {
                 .nonce(own.nonce())
                 .history(own.history().id())
                 .orderedEnd(own.expiry().orderedEnd())
-                .heldFrom(own.expiry().heldFrom())
+                .heldFrom(own.expiry().held().first().from())
+.heldEnd(own.expiry().held().first().end())
+.joinedFrom(own.expiry().held().joinedFrom())
                 .answer((byte) own.expiry().answer().ordinal())
                 .choicePosition(own.founding().expiry().position())
                 .choiceKeeps(Wire.flag(own.founding().expiry().keeps()));
@@ -150,10 +155,14 @@ final class Announcer {
         if (!peers.wire.read(part)) {
             return false;
         }
+        // Release 0.3.0 tells of no gap.
+        HeldRanges held = part.heldEnd() < 0
+                ? HeldRanges.withoutGaps(part.heldFrom())
+                : new HeldRanges(new Span(part.heldFrom(), part.heldEnd()), part.joinedFrom());
         expiryParts[MemberList.slotOf(part.sender())] = new ExpiryPart(
                 part.nonce(),
                 part.history(),
-                new UndoneOrder(Math.max(0, part.orderedEnd()), part.heldFrom(), StartMode.Expired.of(part.answer())),
+                new UndoneOrder(Math.max(0, part.orderedEnd()), held, StartMode.Expired.of(part.answer())),
                 new ExpiryChoice(part.choicePosition(), part.choiceKeeps() > 0));
         return true;
     }

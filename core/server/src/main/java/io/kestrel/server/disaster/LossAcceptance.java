@@ -1,5 +1,6 @@
 package io.kestrel.server.disaster;
 
+import io.kestrel.server.retention.HeldRanges;
 import io.kestrel.archive.Retention;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.status.NodeState;
@@ -230,7 +231,7 @@ public final class LossAcceptance {
                 rollbackCheck.provenEndToPassOn(),
                 new UndoneOrder(
                         storage.knownOrderEnd(),
-                        storage.heldFrom(),
+                        election.hasLiveLeader(nowNs) ? HeldRanges.NONE : storage.held(),
                         accepts ? mode.expired() : StartMode.Expired.UNSTATED));
     }
 

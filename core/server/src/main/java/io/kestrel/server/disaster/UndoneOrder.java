@@ -1,5 +1,8 @@
 package io.kestrel.server.disaster;
 
+import io.kestrel.server.retention.ArchiveStatus.Span;
+import io.kestrel.server.retention.Holdings;
+import io.kestrel.server.retention.HeldRanges;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;
 import io.kestrel.server.replica.StartMode.Expired;
@@ -13,20 +16,25 @@ import java.util.stream.Stream;
  * way to undo a mistaken order, and nothing shows which is meant, so the operator must say.
  *
  * @param orderedEnd the furthest order that is known of
- * @param heldFrom the oldest offset that a folder or the cold tier still holds
+ * @param held what the folders and the cold tier still hold
  */
-record UndoneOrder(long orderedEnd, long heldFrom, Expired answer) {
+record UndoneOrder(long orderedEnd, HeldRanges held, Expired answer) {
     /** What a node of an earlier release says. */
-    static final UndoneOrder NONE = new UndoneOrder(0, Long.MAX_VALUE, Expired.UNSTATED);
+    static final UndoneOrder NONE = new UndoneOrder(0, HeldRanges.NONE, Expired.UNSTATED);
 
     /** If two nodes were given different answers, the messages are kept. */
     static UndoneOrder of(Survivors survivors) {
-        List<UndoneOrder> all = Stream.concat(survivors.present().stream(), survivors.others().stream())
-                .map(Announcement::expiry)
-                .toList();
+        List<Announcement> nodes = Stream.concat(survivors.present().stream(), survivors.others().stream()).toList();
+        List<UndoneOrder> all = nodes.stream().map(Announcement::expiry).toList();
+        Holdings union = new Holdings();
+        for (Announcement node : nodes) {
+            HeldRanges held = node.expiry().held;
+            union.add(held.first().from(), held.first().end()).add(held.joinedFrom(), node.log().position());
+        }
+        Span first = all.stream().map(it -> it.held.first()).min(Comparator.comparingLong(Span::from)).orElseThrow();
         return new UndoneOrder(
                 all.stream().mapToLong(UndoneOrder::orderedEnd).max().orElseThrow(),
-                all.stream().mapToLong(UndoneOrder::heldFrom).min().orElseThrow(),
+                new HeldRanges(first, union.start(survivors.longest().log().position())),
                 all.stream()
                         .map(UndoneOrder::answer)
                         .max(Comparator.naturalOrder())
@@ -34,22 +42,35 @@ record UndoneOrder(long orderedEnd, long heldFrom, Expired answer) {
     }
 
     boolean lacksAnswer() {
-        return heldFrom < orderedEnd && answer == Expired.UNSTATED;
+        return heldFrom() < orderedEnd && answer == Expired.UNSTATED;
     }
 
     void requireAnswer(History history) {
         if (lacksAnswer()) {
             throw new KestrelException("An operator has ordered that all before position "
                     + history.positionOf(orderedEnd) + " expires, but a folder or the cold tier still holds messages"
-                    + " from position " + history.positionOf(heldFrom) + " on; accept the loss again with"
-                    + " --expired=keep to undo that order, or with --expired=drop to delete them for good.");
+                    + " from position " + history.positionOf(heldFrom()) + " on; accept the loss again with"
+                    + " --expired=keep to undo that order, or with --expired=drop to delete them for good."
+                    + (held.joinedFrom() > heldFrom()
+                            ? " A gap follows the first of them, so nothing before position "
+                                    + history.positionOf(keptFrom()) + " can be read again either way."
+                            : ""));
         }
     }
 
     /** @param expirableEnd how far the surviving log allows anything to expire */
     ExpiryChoice choice(long expirableEnd) {
-        return heldFrom < orderedEnd && answer == Expired.KEEP
-                ? new ExpiryChoice(heldFrom, true)
+        return heldFrom() < orderedEnd && answer == Expired.KEEP
+                ? new ExpiryChoice(keptFrom(), true)
                 : new ExpiryChoice(Math.clamp(expirableEnd, 0, orderedEnd), false);
+    }
+
+    private long heldFrom() {
+        return held.first().from();
+    }
+
+    /** Where the stream starts if the order is undone. A start before a gap would fail every replay from the start. */
+    private long keptFrom() {
+        return held.joinedFrom() == Holdings.NO_BOUND ? orderedEnd : held.joinedFrom();
     }
 }

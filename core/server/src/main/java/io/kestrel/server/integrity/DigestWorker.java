@@ -187,9 +187,10 @@ public final class DigestWorker extends AbstractWorker {
         if (match != Identity.Match.SAME && match != Identity.Match.NOT_YET_KNOWN) {
             return;
         }
+        parts.peers.onAccount(heard, parts.storage.knownCommit());
+        parts.expiry.onHolder(heard, this::hasThisLog);
         if (!node.members().isVoter(heard.slot())) {
             // A standby's word counts only for what it keeps, and as a reason to look into the store.
-            parts.peers.onAccount(heard);
             if (heard.referredEnd() > 0 && node.isVoter()) {
                 parts.cold.onReferred(node.geometry().segmentStart(heard.referredEnd() - 1));
             }
@@ -198,13 +199,16 @@ public final class DigestWorker extends AbstractWorker {
         if (parts.storage.guard != null) {
             parts.storage.guard.onAccount(heard, match == Identity.Match.SAME);
         }
-        parts.peers.onAccount(heard);
-        parts.expiry.onAccount(heard, peer -> prefixes.isSharedThrough(1, peer.prefix()));
+        parts.expiry.onAccount(heard, this::hasThisLog);
         try {
             parts.digestQuorum.onAccount(heard, prefixes::isSharedThrough);
         } catch (UncheckedIOException e) {
             complain(e);
         }
+    }
+
+    private boolean hasThisLog(ArchiveStatus peer) {
+        return prefixes.isSharedThrough(1, peer.prefix());
     }
 
     private void complain(UncheckedIOException e) {
@@ -289,6 +293,7 @@ public final class DigestWorker extends AbstractWorker {
         imprint = imprint != null && isRecovering() && imprint.end() > parts.writer.durable() ? null : imprint;
 
         LogPrefix prefix = prefixes.upTo(sharedKey == peerKey ? query.prefixEnd() : 0);
+        boolean leads = parts.leads.getAsBoolean();
         wire.begin(account)
                 .prefixEnd(prefix.end())
                 .prefixChecksum(prefix.checksum())
@@ -301,7 +306,8 @@ public final class DigestWorker extends AbstractWorker {
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.damage().lastDamaged())
                 .node(node.id())
-                .leads(Wire.flag(parts.leads.getAsBoolean()));
+                .soleHolders((short) (leads && sharedKey != peerKey ? parts.expiry.soleHolders(parts.cold.storedEnd()) : 0))
+.leads(Wire.flag(leads));
         parts.expiry.describe(account, history);
         parts.cold.describe(account);
         if (imprint != null) {

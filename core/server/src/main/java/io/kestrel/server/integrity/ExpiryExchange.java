@@ -1,5 +1,6 @@
 package io.kestrel.server.integrity;
 
+import io.kestrel.transport.Wire;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
@@ -96,6 +97,16 @@ public final class ExpiryExchange {
         return needed;
     }
 
+    /** From any member of this stream and history. A proof that it has this log also shows that no gap follows what it holds. */
+    void onHolder(ArchiveStatus heard, Predicate<ArchiveStatus> hasThisLog) {
+        if (proposer.wouldMendStartFor(heard)) {
+            needsProof = true;
+            if (hasThisLog.test(heard)) {
+                proposer.onProvenHolder(heard);
+            }
+        }
+    }
+
     /** From a voter of this stream and history, which may yet be an old copy that has gone on by itself. */
     void onAccount(ArchiveStatus heard, Predicate<ArchiveStatus> hasThisLog) {
         if (retention.wantsProofOf(heard) || proposer.wantsProofOf(heard)) {
@@ -113,8 +124,7 @@ public final class ExpiryExchange {
         long withheldEnd = Math.min(heard.expiry().withheldEnd(), expirableEnd());
         if (withheldEnd > Math.max(orders.withheldEnd(), orders.end())) {
             needsProof = true;
-            // A node of version 8 gives no prefix, so its seal is all that there is to go by.
-            if (heard.expiry().clusterVersion() == 0 ? sharedEnd(heard.imprint()) > 0 : hasThisLog.test(heard)) {
+            if (hasThisLog.test(heard)) {
                 orders.withhold(new ExpiryOrder(orders.streamId(), heard.history(), withheldEnd), heard.node());
             }
         }
@@ -142,19 +152,17 @@ public final class ExpiryExchange {
                 .acceptedOrder(isPresent ? proposer.acceptedEnd() : 0)
                 .withheldEnd(isPresent ? orders.withheldEnd() : 0)
                 .dueStart(isPresent ? start.due(oldest.getAsLong()) : 0)
+                .isOldestUnexpired(Wire.flag(isPresent && start.unexpiredFrom() == storage.segments.oldest()))
                 .clusterVersion(storage.replicatedState.version().inForce());
-        // Nodes of version 8 learn from each other how much a member keeps that is down.
-        boolean tellsOfPeers = storage.replicatedState.version().inForce() < ExpiryProposer.ORDERS_VERSION;
-        for (int slot = 0; slot < AccountEncoder.sizeLimitsLength(); slot++) {
-            if (slot == node.slot() || (tellsOfPeers && node.members().isMember(slot))) {
-                int segments = start.sizeLimitOf(slot);
-                account.sizeLimits(
-                        slot,
-                        segments == StreamStart.NO_LIMIT
-                                ? Long.MAX_VALUE
-                                : node.geometry().bytesOf(segments));
-            }
-        }
+        int segments = start.sizeLimitOf(node.slot());
+        account.sizeLimits(
+                node.slot(),
+                segments == StreamStart.NO_LIMIT ? Long.MAX_VALUE : node.geometry().bytesOf(segments));
+    }
+
+    /** @param storedEnd as for {@link StreamStart#soleHolders} */
+    int soleHolders(long storedEnd) {
+        return start.soleHolders(oldest.getAsLong(), storedEnd);
     }
 
     /**

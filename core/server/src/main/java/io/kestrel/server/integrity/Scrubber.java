@@ -131,7 +131,7 @@ public final class Scrubber {
             scrubMemory(nowNs);
         }
         if (upstream == null && !segments.damaged().isEmpty()) {
-            upstream = node.memberUpstream(network);
+            upstream = node.peerUpstream(network);
             stride = -1;
             fetchNext(nowNs);
         }

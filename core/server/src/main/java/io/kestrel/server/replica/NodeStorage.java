@@ -1,5 +1,6 @@
 package io.kestrel.server.replica;
 
+import io.kestrel.server.retention.HeldRanges;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.LogBreak;
@@ -160,11 +161,10 @@ public final class NodeStorage implements AutoCloseable {
         return Math.max(logged == null ? 0 : logged.orderedEnd(), Math.max(expiryOrders.withheldEnd(), storedOrderEnd));
     }
 
-    /** For the consensus thread: the oldest offset in this folder or, if a loss may be accepted, in the cold tier. */
-    public long heldFrom() {
-        String aside = segments.aside().firstFrom(0);
-        long inLog = chain.position() > segments.oldest() ? segments.oldest() : Long.MAX_VALUE;
-        return Math.min(Math.min(inLog, firstStored), aside == null ? Long.MAX_VALUE : SetAside.segmentOf(aside));
+    /** For the consensus thread: what this folder holds, and the cold tier too if a loss may be accepted. */
+    public HeldRanges held() {
+        HeldRanges inFolder = HeldRanges.of(segments, chain.position());
+return store == null ? inFolder : HeldRanges.withoutGaps(Math.min(firstStored, inFolder.first().from()));
     }
 
     /** What the start found recorded as committed in the present history; or empty. */

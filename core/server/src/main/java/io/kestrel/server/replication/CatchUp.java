@@ -1,5 +1,7 @@
 package io.kestrel.server.replication;
 
+import io.kestrel.server.retention.ArchiveStatus;
+import io.kestrel.client.Settings;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
@@ -79,11 +81,20 @@ final class CatchUp {
         }
         long start = stalledAt == replica.end()
                 ? match.freshStart()
-                : peers.firstUnstored(match.oldest(), match.freshStart());
-        boolean mayBeEarlier = match.oldest() > 0 && start > replica.end() && !peers.allAnswer();
+                : Math.min(match.freshStart(), peers.copyStart(match.oldest(), wouldKeepFrom()));
+        boolean mayBeEarlier = match.oldest() > 0 && start > replica.end() && !peers.allMembersAnswer();
         listeningSinceNs = mayBeEarlier ? Math.min(listeningSinceNs, nowNs) : NEVER;
         long patienceNs = TICKS_TO_HEAR_PEERS * node.settings().backgroundTickNs();
         return mayBeEarlier && nowNs - listeningSinceNs < patienceNs ? UNDECIDED : start;
+    }
+
+    /** Where this node's log will start once it is level, if it has a budget under {@code expire_by_size}; or else 0. */
+    private long wouldKeepFrom() {
+        Settings settings = node.settings();
+        long fullBytes = settings.diskBudgetBytes() - node.geometry().bytesOf(1 + settings.spareSegments());
+        long from = node.geometry().segmentStart(Math.max(0, peers.furthest(ArchiveStatus::commit)))
+                - node.geometry().segmentStart(fullBytes);
+        return settings.expireBySize() ? Math.max(0, from) : 0;
     }
 
     /** An empty log could be continued from any stream, so the leader says which. */

@@ -62,19 +62,16 @@ public record ArchiveStatus(
         return MemberList.slotOf(node);
     }
 
-    /** Where it keeps the stream from, for a node that starts at {@code next}. What it has from before a gap is no start. */
-    long keptFrom(long next) {
-        return commit >= next ? oldest : Long.MAX_VALUE;
-    }
-
     /**
-     * What it gives the leader to log, and has logged. A node of version 8 tells only the limit and {@code withheldEnd}.
+     * What it gives the leader to log, and has logged.
      *
      * @param sizeLimitBytes how much it keeps: {@link Long#MAX_VALUE} without {@code expire_by_size}, and 0 if unknown
      * @param dueStart see {@link StreamStart#due}
      * @param loggedOrder as much of its order as its log has committed
      * @param acceptedOrder if it leads, how far it has logged an order, or will
      * @param withheldEnd see {@link ExpiryOrders#withheldEnd}
+     * @param isOldestUnexpired see {@link StreamStart#unexpiredFrom}
+     * @param soleHolders from a leader to a tool: see {@link StreamStart#soleHolders}
      */
     public record ExpiryClaims(
             long sizeLimitBytes,
@@ -82,8 +79,10 @@ public record ArchiveStatus(
             long loggedOrder,
             long acceptedOrder,
             long withheldEnd,
-            int clusterVersion) {
-        public static final ExpiryClaims NONE = new ExpiryClaims(0, 0, 0, 0, 0, 0);
+            int clusterVersion,
+            boolean isOldestUnexpired,
+            int soleHolders) {
+        public static final ExpiryClaims NONE = new ExpiryClaims(0, 0, 0, 0, 0, 0, false, 0);
     }
 
     /** For a {@code seal}, a check that began {@code ageNs} ago found that every cold store has the stream up to {@code end}. */

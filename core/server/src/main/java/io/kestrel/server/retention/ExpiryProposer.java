@@ -1,5 +1,6 @@
 package io.kestrel.server.retention;
 
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.consensus.LoggedExpiry;
 import io.kestrel.consensus.LoggedExpiry.State;
 import io.kestrel.consensus.Membership;
@@ -26,6 +27,7 @@ public final class ExpiryProposer {
     private final NodeContext node;
     private final ReplicatedState state;
     private final ExpiryOrders orders;
+    private final PeerArchives peers;
     private final StreamStart start;
     private final BooleanSupplier leads;
     private final AtomicReference<Proposal> proposal = new AtomicReference<>();
@@ -34,14 +36,18 @@ public final class ExpiryProposer {
     private final long[] unloggedEnds = new long[Membership.SLOTS];
 
     private long claimedStart;
+    /** Since the last review, a member with this very log has said that it holds unexpired messages from here on. */
+    private long unexpiredFrom = Holdings.NO_BOUND;
+
     private long acceptedEnd;
     private long history;
 
     public ExpiryProposer(
-            NodeContext node, ReplicatedState state, ExpiryOrders orders, StreamStart start, BooleanSupplier leads) {
+            NodeContext node, ReplicatedState state, ExpiryOrders orders, PeerArchives peers, StreamStart start, BooleanSupplier leads) {
         this.node = node;
         this.state = state;
         this.orders = orders;
+        this.peers = peers;
         this.start = start;
         this.leads = leads;
     }
@@ -81,8 +87,34 @@ public final class ExpiryProposer {
         unloggedEnds[voter.slot()] = voter.expiryOrder().end();
     }
 
+    /** Whether the start would fall, if that voter or standby had this log. */
+    public boolean wouldMendStartFor(ArchiveStatus member) {
+        return leads.getAsBoolean()
+                && member.expiry().isOldestUnexpired()
+                && mendedStart(member.oldest()) < orders.logged().start();
+    }
+
+    public void onProvenHolder(ArchiveStatus member) {
+        unexpiredFrom = Math.min(unexpiredFrom, member.oldest());
+    }
+
+    /**
+     * How far the start may fall for a member that holds unexpired messages from that position on. The start was then logged too far:
+     * by release 0.3.0, or before that member took its files back. A voter that claims more, as it has found those messages too old,
+     * would only have the start raised again. A leader of an earlier version would do so too.
+     */
+    private long mendedStart(long heldFrom) {
+        long expiredEnd = Math.max(orders.ownDiskEnd(), orders.withheldEnd());
+        long claimed = peers.furthest(voter -> voter.expiry().dueStart());
+        return state.version().inForce() < ClusterVersion.RELEASE_0_4
+                ? Holdings.NO_BOUND
+                : Math.max(heldFrom, Math.max(expiredEnd, claimed));
+    }
+
     /** @param oldest the oldest position that this node has in any tier */
     public void review(long oldest, long expirableEnd) {
+        long heldFrom = Math.min(unexpiredFrom, start.unexpiredFrom());
+        unexpiredFrom = Holdings.NO_BOUND;
         if (!leads.getAsBoolean() || history != orders.history()) {
             history = orders.history();
             proposal.set(null);
@@ -94,7 +126,10 @@ public final class ExpiryProposer {
         State base = state.expiry().inForce();
         boolean isChoiceDue = orders.isChoiceDue();
         long orderedEnd = Math.max(base.orderedEnd(), unloggedOrder());
-        long startAt = Math.max(base.start(), Math.min(expirableEnd, Math.max(claimedStart, start.due(oldest))));
+        long due = start.due(oldest);
+        long least = heldFrom < base.start() ? Math.min(base.start(), mendedStart(heldFrom)) : base.start();
+        claimedStart = least < base.start() ? 0 : claimedStart;
+        long startAt = Math.max(least, Math.min(expirableEnd, Math.max(claimedStart, due)));
         if (isChoiceDue) {
             orderedEnd = orders.choice().keeps() ? 0 : orders.choice().position();
             startAt = orders.loggedStart();

@@ -1,5 +1,8 @@
 package io.kestrel.server.retention;
 
+import java.util.stream.IntStream;
+import java.util.function.IntToLongFunction;
+import java.util.Arrays;
 import io.kestrel.consensus.Membership;
 import io.kestrel.server.runtime.NodeContext;
 import java.util.concurrent.TimeUnit;
@@ -14,21 +17,32 @@ public final class PeerArchives {
     private static final long OVERDUE_NS = 3 * MAX_QUERY_GAP_NS;
 
     private static final int TICKS_UNTIL_SILENT = 20;
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final NodeContext node;
     private final ArchiveStatus[] statuses = new ArchiveStatus[Membership.SLOTS];
     private final long[] heardNs = new long[Membership.SLOTS];
+    /** By slot, since when that member has reported one commit although this node had more; or {@link #NEVER}. */
+    private final long[] stalledSinceNs = new long[Membership.SLOTS];
+
+    private final Holdings holdings = new Holdings();
     private final long startedNs;
     private volatile boolean hasSeenLoss;
 
     public PeerArchives(NodeContext node) {
         this.node = node;
         this.startedNs = node.nowNs();
+        Arrays.fill(stalledSinceNs, NEVER);
     }
 
-    public synchronized void onAccount(ArchiveStatus status) {
-        statuses[status.slot()] = status;
-        heardNs[status.slot()] = node.nowNs();
+    /** @param commit how far this node knows the log to be committed */
+    public synchronized void onAccount(ArchiveStatus status, long commit) {
+        int slot = status.slot();
+        ArchiveStatus last = last(slot);
+        long sinceNs = last != null && last.commit() == status.commit() ? stalledSinceNs[slot] : NEVER;
+        statuses[slot] = status;
+        heardNs[slot] = node.nowNs();
+        stalledSinceNs[slot] = status.commit() < commit ? Math.min(sinceNs, heardNs[slot]) : NEVER;
     }
 
     /** Some peer has found all before this in the store; negative if none has said so. */
@@ -58,10 +72,23 @@ public final class PeerArchives {
         return node.members().hasMajorityThat(id -> id == node.slot() || live(id) != null);
     }
 
-    /** Whether a peer that answers has that segment on its disk. */
-    public boolean anyHas(long segment) {
-        long end = segment + node.geometry().segmentBytes();
-        return furthest(peer -> peer.oldest() <= segment && peer.commit() >= end ? 1 : 0) > 0;
+    /** Standbys count too. */
+    public synchronized boolean allMembersAnswer() {
+        return IntStream.range(0, statuses.length)
+                .allMatch(id -> id == node.slot() || !node.members().isMember(id) || answers(id));
+    }
+
+    /** Whether a member that answers has that segment on its disk. */
+    public synchronized boolean anyHas(long segment) {
+        return IntStream.range(0, statuses.length).anyMatch(id -> answers(id) && has(statuses[id], segment));
+    }
+
+    public boolean anyVoterHas(long segment) {
+        return furthest(peer -> has(peer, segment) ? 1 : 0) > 0;
+    }
+
+    private boolean has(ArchiveStatus peer, long segment) {
+        return peer.oldest() <= segment && peer.commit() >= segment + node.geometry().segmentBytes();
     }
 
     public boolean anyHasLatelyRead(long segment) {
@@ -69,18 +96,19 @@ public final class PeerArchives {
     }
 
     /**
-     * Where a copy of the log should start so as to miss nothing: the first position, up to {@code latest}, that a peer
-     * has and has not found in the store. Only a peer whose log reaches {@code leaderOldest} can lead a copy there.
+     * Where a copy of the log should start so as to miss nothing: the first position that the members hold, have not found in the store,
+     * and can lead up to the leader's log from. A standby may be far away, so it is not asked for what the copy would not keep.
      */
-    public long firstUnstored(long leaderOldest, long latest) {
-        long first = latest;
+    public synchronized long copyStart(long leaderOldest, long wouldKeepFrom) {
+        long leastOfStandby = Math.max(wouldKeepFrom, storedEnd());
+        holdings.clear();
         for (int id = 0; id < statuses.length; id++) {
-            ArchiveStatus peer = live(id);
-            if (peer != null && peer.commit() >= leaderOldest) {
-                first = Math.min(first, Math.max(peer.oldest(), peer.storedEnd()));
+            if (answers(id)) {
+                long from = Math.max(statuses[id].oldest(), statuses[id].storedEnd());
+                holdings.add(node.members().isVoter(id) ? from : Math.max(from, leastOfStandby), statuses[id].commit());
             }
         }
-        return first;
+        return holdings.start(leaderOldest);
     }
 
     /** Whether a majority answers, and the others have had time to. */
@@ -88,26 +116,48 @@ public final class PeerArchives {
         return majorityAnswers() && (allAnswer() || node.nowNs() - startedNs >= silenceNs());
     }
 
-    /** Where the members that answer, standbys too, keep the stream from, given the oldest position that this node has in any tier. */
+    /**
+     * Where the other members are known to keep the stream from, by their latest answers.
+     *
+     * @param oldest the oldest position that this node has in any tier
+     */
     public synchronized long keptFrom(long oldest) {
-        long from = Long.MAX_VALUE;
-        for (int id = 0; id < statuses.length; id++) {
-            from = answers(id) ? Math.min(from, statuses[id].keptFrom(oldest)) : from;
-        }
-        return from;
+        return addAnswers(holdings.clear(), node.slot()).start(oldest);
     }
 
-    /** As {@link #keptFrom}, but a silent member counts too. */
-    public synchronized long mayBeKeptFrom(long oldest) {
-        long from = keptFrom(oldest);
+    /**
+     * No other member can keep anything before this, so it is never after {@link #keptFrom}. An answer is out of date when it comes, so
+     * a member's range is taken to end where it said only if the member has been seen to get no further. Nor can a silent one's be known.
+     *
+     * @param limitStart by slot, how much that member would let go as it caught up, whatever it holds
+     */
+    public synchronized long mayBeKeptFrom(long oldest, IntToLongFunction limitStart) {
+        holdings.clear();
         for (int id = 0; id < statuses.length; id++) {
-            from = isSilentMember(id) ? Math.min(from, lastKnownOldest(id)) : from;
+            ArchiveStatus peer = prompt(id);
+            if (peer != null) {
+                boolean isStalled = heardNs[id] - MAX_QUERY_GAP_NS >= stalledSinceNs[id];
+                holdings.add(heldFrom(peer), isStalled ? peer.commit() : Holdings.NO_BOUND);
+            } else if (id != node.slot() && node.members().isMember(id)) {
+                holdings.add(Math.max(limitStart.applyAsLong(id), lastKnownOldest(id)), Holdings.NO_BOUND);
+            }
         }
-        return from;
+        return holdings.start(oldest);
     }
 
-    private boolean isSilentMember(int id) {
-        return id != node.slot() && node.members().isMember(id) && !answers(id);
+    /** Adds what each member says that it holds, unless its next answer is overdue, or it is in the slot that is left out. */
+    synchronized Holdings addAnswers(Holdings to, int leftOut) {
+        for (int id = 0; id < statuses.length; id++) {
+            if (id != leftOut && prompt(id) != null) {
+                to.add(heldFrom(statuses[id]), statuses[id].commit());
+            }
+        }
+        return to;
+    }
+
+    /** A node that was given no cold tier cannot see how much its peers keep in theirs. */
+    private long heldFrom(ArchiveStatus peer) {
+        return peer.storedEnd() >= 0 && !node.settings().cold().exists() ? 0 : peer.oldest();
     }
 
     /** That member has nothing before this. */
@@ -126,8 +176,8 @@ public final class PeerArchives {
         return answers(id) && node.nowNs() - heardNs[id] < OVERDUE_NS ? last(id) : null;
     }
 
-    /** No peer that answers has anything before this on its disk; {@link Long#MAX_VALUE} if none answers. */
-    public long oldest() {
+    /** No voter that answers has anything before this on its disk; {@link Long#MAX_VALUE} if none answers. */
+    public long oldestOnVoters() {
         long oldest = Long.MAX_VALUE;
         for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
@@ -136,7 +186,7 @@ public final class PeerArchives {
         return oldest;
     }
 
-    /** The greatest value of any peer that answers, or -1. */
+    /** The greatest value of any voter that answers, or -1. */
     public long furthest(ToLongFunction<ArchiveStatus> field) {
         long furthest = -1;
         for (int id = 0; id < statuses.length; id++) {
@@ -152,7 +202,7 @@ public final class PeerArchives {
     }
 
     private boolean answers(int id) {
-        return statuses[id] != null && node.nowNs() - heardNs[id] < silenceNs();
+        return last(id) != null && node.nowNs() - heardNs[id] < silenceNs();
     }
 
     private long silenceNs() {

@@ -1,5 +1,9 @@
 package io.kestrel.server.retention;
 
+import java.util.function.IntToLongFunction;
+import io.kestrel.log.ClusterVersion;
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.archive.Retention;
 import io.kestrel.archive.Expiry;
 import io.kestrel.archive.Fields;
 import io.kestrel.archive.RecordType;
@@ -12,8 +16,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Where the stream starts. All before that has expired, and whatever else no member can supply is missing. The start is
- * in the log, and passes what some voter has let go on purpose and no member keeps. A silent member is taken to keep
- * as much as its size limit allows. None of this is a reason to delete anything. For any thread.
+ * in the log, and passes what some voter has let go on purpose and the members' {@link Holdings} do not reach. A silent member
+ * is taken to keep as much as its size limit allows. None of this is a reason to delete anything. For any thread.
  */
 public final class StreamStart {
     /** The size limit of a member that keeps everything. */
@@ -25,12 +29,17 @@ public final class StreamStart {
 
     private final NodeContext node;
     private final PeerArchives peers;
+    private final ReplicatedState state;
     private final LoggedExpiry log;
+    private final Segments segments;
     private final ExpiryOrders orders;
     private final Expiry record;
     private final LongSupplier commit;
     private final long[] releasedLimits;
+    private final IntToLongFunction limitStart = slot -> startUnder(sizeLimitOf(slot));
     private volatile long ownLimitBytes;
+    private volatile long unexpiredFrom = Holdings.NO_BOUND;
+    private volatile long followedStart;
     private volatile long agedEnd;
     private volatile long coldAgedEnd;
     private volatile long keptAtListing = Long.MAX_VALUE;
@@ -38,23 +47,31 @@ public final class StreamStart {
     public StreamStart(
             NodeContext node,
             PeerArchives peers,
-            LoggedExpiry log,
+            ReplicatedState state,
             ExpiryOrders orders,
             Segments segments,
             LongSupplier commit) {
         this.node = node;
         this.peers = peers;
-        this.log = log;
+        this.state = state;
+        this.log = state.expiry();
+        this.segments = segments;
         this.orders = orders;
         this.record = segments.expiry();
         this.commit = commit;
         this.releasedLimits = segments.hintFile(RELEASED_LIMITS).get();
     }
 
-    /** From this node's {@link io.kestrel.archive.Retention}. */
-    public void onReview(long sizeLimitBytes, long tooOldEnd) {
-        ownLimitBytes = sizeLimitBytes;
-        agedEnd = tooOldEnd;
+    /** For the housekeeping thread. */
+    public void onReview(Retention retention) {
+        ownLimitBytes = retention.sizeLimitBytes();
+        agedEnd = retention.agedEnd();
+        unexpiredFrom = retention.unexpiredFrom();
+    }
+
+    /** As {@link Retention#unexpiredFrom}. If the log's start is after this, it was logged too far. */
+    public long unexpiredFrom() {
+        return unexpiredFrom;
     }
 
     /** No tier has anything before this, and all of that is too old, so no silent member is awaited for it. */
@@ -79,9 +96,9 @@ public final class StreamStart {
      */
     public long expiredEnd(long oldest) {
         long start = Math.min(oldest, Math.max(orders.loggedStart(), due(oldest)));
-        long lackedEnd = Math.min(oldest, keptByThoseThatAnswer(oldest));
+        long lackedEnd = Math.min(oldest, peers.keptFrom(oldest));
         long letGoEnd = Math.max(record.end(), peers.furthest(ArchiveStatus::expiredEnd));
-        boolean mayTurnUp = !node.settings().cold().exists() && keptByTheSilent() < lackedEnd;
+        boolean mayTurnUp = !node.settings().cold().exists() && peers.mayBeKeptFrom(oldest, limitStart) < lackedEnd;
         boolean isOpen =
                 (start < lackedEnd && (start < letGoEnd || mayTurnUp)) || (start < oldest && !peers.hasHeardEnough());
         return isOpen ? ExpiredEnd.atLeast(start) : start;
@@ -90,17 +107,50 @@ public final class StreamStart {
     /** The start by what this node has itself let go or found too old. The leader logs the furthest of the voters'. */
     public long due(long oldest) {
         long letGoEnd = Math.min(record.end(), oldest);
-        long keptFrom = Math.min(keptAtListing, keptByThoseThatAnswer(oldest));
-        keptFrom = Math.min(keptFrom, Math.max(coldAgedEnd, keptByTheSilent()));
+        long keptFrom = Math.min(keptAtListing, peers.keptFrom(oldest));
+        keptFrom = Math.min(keptFrom, Math.max(coldAgedEnd, peers.mayBeKeptFrom(oldest, limitStart)));
         // What is too old has expired whoever holds it: that node may be unable to read it, and so to let it go.
         return Math.min(letGoEnd, Math.max(keptFrom, agedEnd));
+    }
+
+    /**
+     * The set of members without each of which the stream would start later. A member that is silent, or behind a gap, counts for what
+     * the logged start has not passed. Only members that answer can stand in for it.
+     *
+     * @param oldest the oldest position that this node has in any tier
+     * @param storedEnd how far the cold tier has the stream; negative if that is not known
+     */
+    public int soleHolders(long oldest, long storedEnd) {
+        long onEveryVoter = Math.max(0, Retention.expirableEnd(node.geometry(), commit.getAsLong()));
+        long expiredEnd = Math.max(Math.max(orders.end(), orders.withheldEnd()), Math.max(agedEnd, coldAgedEnd));
+        long withAll = heldWithout(-1, oldest, storedEnd).start(onEveryVoter);
+        int holders = 0;
+        for (int slot = 0; slot < Membership.SLOTS; slot++) {
+            if (node.members().isMember(slot)) {
+                long without = Math.min(onEveryVoter, heldWithout(slot, oldest, storedEnd).start(onEveryVoter));
+                long with = Math.min(withAll, Math.max(orders.loggedStart(), mayHoldFrom(slot)));
+                holders |= Math.max(expiredEnd, with) < without ? Membership.setOf(slot) : 0;
+            }
+        }
+        return holders;
+    }
+
+    private Holdings heldWithout(int slot, long oldest, long storedEnd) {
+        Holdings held = peers.addAnswers(new Holdings(), slot).add(oldest, storedEnd);
+        return slot == node.slot() ? held : held.add(segments.oldest(), Holdings.NO_BOUND);
+    }
+
+    private long mayHoldFrom(int slot) {
+        return slot == node.slot()
+                ? segments.oldest()
+                : Math.max(peers.lastKnownOldest(slot), peers.prompt(slot) == null ? limitStart.applyAsLong(slot) : 0);
     }
 
     /** How many segments that member keeps: as it last said, or else by the log, or else by an earlier release's file. */
     public int sizeLimitOf(int slot) {
         ArchiveStatus last = peers.last(slot);
         long bytes = slot == node.slot()
-                ? ownLimitBytes
+                ? ownLimitBytes()
                 : last == null ? 0 : last.expiry().sizeLimitBytes();
         LoggedExpiry.State logged = log.committed();
         if (bytes == 0 && orders.wasGivenUp(slot)) {
@@ -117,7 +167,18 @@ public final class StreamStart {
                 : (int) Math.min(NO_LIMIT, bytes / node.geometry().segmentBytes());
     }
 
-    /** As {@link io.kestrel.archive.Retention.Custody#smallestCopyStart}. A member that has never run has no copy. */
+    private long ownLimitBytes() {
+        long bytes = ownLimitBytes;
+        long spareBytes = node.geometry().bytesOf(node.settings().spareSegments());
+        return limitsCountSpares() || bytes == Long.MAX_VALUE || bytes <= spareBytes ? bytes : bytes - spareBytes;
+    }
+
+    /** Before version 10 they did, and so each node had to guess that a silent member has as many spare segments as it has itself. */
+    private boolean limitsCountSpares() {
+        return state.version().inForce() < ClusterVersion.RELEASE_0_4;
+    }
+
+    /** As {@link Retention.Custody#smallestCopyStart}. A member that has never run has no copy. */
     public long smallestCopyStart() {
         return log.inForce().sizeLimits().values().stream()
                 .filter(segments -> segments > 0)
@@ -131,43 +192,23 @@ public final class StreamStart {
                 || (node.slot() < releasedLimits.length && releasedLimits[node.slot()] > 0);
     }
 
-    /** Brings the node's own record of expiry up to the log's start, or back to what the operator has chosen to keep. */
+    /** Brings the node's own record of expiry up to the log's start, or back to a start that was mended or that the operator has chosen. */
     public void followLog() {
         if (orders.choice().keeps() && orders.isChoiceDue()) {
             record.takeBackTo(orders.choice().position());
-        } else {
-            record.extendTo(orders.logged().start());
-        }
-    }
-
-    private long keptByThoseThatAnswer(long oldest) {
-        long from = Long.MAX_VALUE;
-        for (int slot = 0; slot < Membership.SLOTS; slot++) {
-            ArchiveStatus peer = peers.prompt(slot);
-            if (peer != null) {
-                // A node that was given no cold tier cannot see how much its peers keep in theirs.
-                boolean isHidden =
-                        peer.storedEnd() >= 0 && !node.settings().cold().exists();
-                from = Math.min(from, isHidden ? 0 : peer.keptFrom(oldest));
+        } else if (log.committed() != null && log.inForce().history() == orders.history()) {
+            long logged = orders.logged().start();
+            if (logged < followedStart) {
+                record.takeBackTo(Math.max(logged, segments.oldest()));
             }
+            record.extendTo(logged);
+            followedStart = logged;
         }
-        return from;
-    }
-
-    /** Whatever a silent member holds beyond its limit, it would let go as it caught up. */
-    private long keptByTheSilent() {
-        long from = Long.MAX_VALUE;
-        for (int slot = 0; slot < Membership.SLOTS; slot++) {
-            if (slot != node.slot() && node.members().isMember(slot) && peers.prompt(slot) == null) {
-                from = Math.min(from, Math.max(startUnder(sizeLimitOf(slot)), peers.lastKnownOldest(slot)));
-            }
-        }
-        return from;
     }
 
     /** Where a copy that is level starts, if its files may fill that many segments. */
     private long startUnder(int limitSegments) {
-        long fullSegments = (long) limitSegments - 1 - node.settings().spareSegments();
+        long fullSegments = (long) limitSegments - 1 - (limitsCountSpares() ? node.settings().spareSegments() : 0);
         return node.geometry().segmentStart(commit.getAsLong())
                 - fullSegments * node.geometry().segmentBytes();
     }

@@ -100,21 +100,14 @@ public record NodeContext(
         return host.clock().nanoTime();
     }
 
-    /** Reads the committed stream from the other voters. */
+    /** Reads the committed stream from the other members. A standby may be far away, so it is used only while no voter will do. */
     public Upstream peerUpstream(Network network) {
-        return upstream(network, List.of());
-    }
-
-    /** As {@link #peerUpstream}, and from the standbys too, which may have the only copy. They may be far away, so this is for a few strides. */
-    public Upstream memberUpstream(Network network) {
-        return upstream(network, cluster().memberList().standbyIds());
-    }
-
-    private Upstream upstream(Network network, List<Integer> standbys) {
+        List<Long> standbys = cluster().memberList().standbyIds().stream().map(cluster()::feedAddress).toList();
         List<Long> feeds = new ArrayList<>(cluster().feeds(0, host.random()));
-        standbys.forEach(standby -> feeds.add(cluster().feedAddress(standby)));
+        feeds.addAll(standbys);
         feeds.remove(Long.valueOf(cluster().feedAddress(id)));
         Upstream upstream = new Upstream(host, network, settings(), key, feeds, false);
+        upstream.useAsLastResort(standbys);
         if (!isVoter()) {
             upstream.markAsStandby();
         }

@@ -80,7 +80,7 @@ final class ColdExpiry extends ColdJob {
         start.review(first, oldest);
         parts.start.onStoreListed(onPeers);
         tier.setStillOwedFrom(stillOwedFrom(names, first));
-        long limit = Math.min(oldest, peers.oldest());
+        long limit = Math.min(oldest, peers.oldestOnVoters());
         guard.runPinned(() -> hasDeleted = first < limit && expire(names, limit, oldest));
         if (first != Long.MAX_VALUE && node.isVoter()) {
             // The store may have been full at the deletion, or been set up after something had expired.

@@ -308,7 +308,7 @@ public final class ColdServices implements Retention.Custody {
 
     @Override
     public long peersOldest() {
-        long oldest = peers.oldest();
+        long oldest = peers.oldestOnVoters();
         return oldest == Long.MAX_VALUE ? -1 : oldest;
     }
 

@@ -30,7 +30,7 @@ final class RepairFromCold extends ColdJob {
         int resets = segments.resets();
         // Files that are missing from the log's start are not worth fetching: a node that has lost the record of its
         // start would fetch the whole cold tier, only to recycle it.
-        long firstWanted = Math.min(segments.firstFile(), peers.oldest());
+        long firstWanted = Math.min(segments.firstFile(), peers.oldestOnVoters());
         Long next =
                 firstWanted == Long.MAX_VALUE ? null : segments.damaged().ceiling(Math.max(repaired + 1, firstWanted));
         if (next == null || next + stride.capacity() > disk.commit()) {

@@ -177,7 +177,8 @@ final class TailUploader extends ColdJob {
     /** A voter or standby may keep older segments than this node, and have yet to upload them. */
     private boolean hasWhatPeersMayKeep() {
         long oldest = segments.oldest();
-        long onPeers = peers.mayBeKeptFrom(oldest);
+        // A member that returns with a cold tier has no size limit.
+        long onPeers = peers.mayBeKeptFrom(oldest, _ -> 0);
         if (onPeers >= oldest) {
             return true;
         }

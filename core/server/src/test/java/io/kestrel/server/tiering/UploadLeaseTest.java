@@ -395,7 +395,7 @@ class UploadLeaseTest {
         for (int i = 0; i < timeouts; i++) {
             nowNs += SETTINGS.electionTimeoutNs();
             for (Member member : awake) {
-                awake.stream().filter(peer -> peer != member).forEach(peer -> member.peers.onAccount(peer.status()));
+                awake.stream().filter(peer -> peer != member).forEach(peer -> member.peers.onAccount(peer.status(), 0));
                 member.review();
             }
         }
