@@ -333,3 +333,4 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [The check of 0.3.0, repeated after the last fixes](check-of-0.3.0-repeated.md)
 - [An independent check of the fixes since 900b635e](check-of-the-fixes-since-900b635e.md)
 - [Deleting wire version 8](deleting-version-8.md)
+- [The stream's start](the-streams-start.md)

@@ -563,3 +563,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-1095: `seal` exited 0 though its head was not written](other-1095-output-that-was-not-written.md)
 - [hang-1061: one restored follower stopped a cluster in the middle of an upgrade](hang-1061-a-restored-follower-stopped-an-upgrade.md)
 - [access-1048: a restored cluster later admitted programs that do not encrypt](access-1048-a-restored-cluster-forgot-to-encrypt.md)
+- [loss-1001: replacing a standby that kept more than the voters dropped unexpired messages](loss-1001-nobody-copied-from-a-standby.md)
+- [wrong-1010: after a restart, replays and backups left out what a running node kept](wrong-1010-the-start-passed-a-returning-node.md)
+- [other-1096: `--expired=keep` brought nothing back, and broke replays from the start](other-1096-keep-moved-the-start-across-a-gap.md)

@@ -1,21 +1,21 @@
 package io.kestrel.cli.admin;
 
-import io.kestrel.client.Cluster;
-import io.kestrel.client.os.Hosts;
-import io.kestrel.server.audit.RemovalCheck;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.cluster.Operator;
 import io.kestrel.cli.process.Deadline;
 import io.kestrel.cli.process.Errors;
 import io.kestrel.cli.process.Output;
+import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Endpoint;
+import io.kestrel.client.os.Hosts;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.MemberChange;
 import io.kestrel.log.MemberChange.Verdict;
 import io.kestrel.log.MemberList;
+import io.kestrel.server.audit.RemovalCheck;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.kestrel.cli.admin;
 
-import picocli.CommandLine.Option;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.cluster.Operator;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -130,7 +130,9 @@ public final class MemberCommand {
          * Lets the only holder of the oldest messages go. Off, because those are then lost. Turn it on if that member's disk is gone,
          * or if the stream is meant to get shorter. See journal/the-streams-start.md.
          */
-        @Option(names = "--drop-oldest", description = "Go on even if no other member has the oldest messages that this one keeps.")
+        @Option(
+                names = "--drop-oldest",
+                description = "Go on even if no other member has the oldest messages that this one keeps.")
         boolean dropsOldest;
 
         @Override

@@ -1,18 +1,18 @@
 package io.kestrel.archive;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Collections;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -86,7 +86,7 @@ public final class SetAside {
     public synchronized void release(String name) {
         disk.delete(name);
         names.remove(name);
-changes.incrementAndGet();
+        changes.incrementAndGet();
     }
 
     /** The first file of that segment as a stride source, or null if there is none. */
@@ -151,7 +151,7 @@ changes.incrementAndGet();
     void onListed(String name) {
         if (NAME.matcher(name).matches()) {
             names.add(name);
-changes.incrementAndGet();
+            changes.incrementAndGet();
         }
     }
 
@@ -164,7 +164,7 @@ changes.incrementAndGet();
             throw new UncheckedIOException(e.getMessage(), e.getCause());
         }
         names.add(name);
-changes.incrementAndGet();
+        changes.incrementAndGet();
     }
 
     /**
@@ -207,7 +207,7 @@ changes.incrementAndGet();
             }
             disk.syncFolder();
             names.add(name);
-changes.incrementAndGet();
+            changes.incrementAndGet();
         }
     }
 
@@ -230,7 +230,7 @@ changes.incrementAndGet();
         try (Disk.File file = disk.open(name)) {
             if (file == null) {
                 names.remove(name);
-changes.incrementAndGet();
+                changes.incrementAndGet();
             }
             return file != null;
         } catch (Disk.CannotOpen _) {

@@ -55,12 +55,7 @@ final class ArchiveServices {
         this.expiryRule =
                 new ClusterExpiryRule(node, clock, new MajorityRetention(node, peers), storage.expiryOrders, false);
         this.start = new StreamStart(
-                node,
-                peers,
-                storage.replicatedState,
-                storage.expiryOrders,
-                storage.segments,
-                storage::knownCommit);
+                node, peers, storage.replicatedState, storage.expiryOrders, storage.segments, storage::knownCommit);
         this.proposer = new ExpiryProposer(node, storage.replicatedState, storage.expiryOrders, peers, start, leads);
         this.node = node;
         this.resources = resources;

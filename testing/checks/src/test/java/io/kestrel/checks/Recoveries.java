@@ -1,9 +1,5 @@
 package io.kestrel.checks;
 
-import io.kestrel.sim.world.World;
-import io.kestrel.log.ClusterVersion;
-import io.kestrel.client.status.AdminClient;
-import io.kestrel.client.status.AdminChange;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +7,10 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.client.status.AdminClient;
 import io.kestrel.client.status.MemberChangeClient;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
 import io.kestrel.server.audit.Audit;
@@ -25,6 +24,7 @@ import io.kestrel.server.backup.Sealing;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;

@@ -1,12 +1,12 @@
 package io.kestrel.checks;
 
-import io.kestrel.archive.Segments;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.archive.Segments;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
@@ -67,7 +67,9 @@ class StreamStartTest extends UnequalDisksScenario {
     void silentMemberIsAwaitedForWhatItKeepsThoughTheOthersHaveMoreSpareSegments() {
         begin(new Disaster(1, 3, false));
         for (Site site : cluster.sites) {
-            start(site, keeping(20).toBuilder().spareSegments(site.id == 2 ? 1 : 8).build());
+            start(
+                    site,
+                    keeping(20).toBuilder().spareSegments(site.id == 2 ? 1 : 8).build());
         }
         publish(700);
         cluster.sites.getLast().pause();
@@ -193,7 +195,8 @@ class StreamStartTest extends UnequalDisksScenario {
         cluster.sites.forEach(Site::start);
         cluster.world.runFor(5 * SECOND);
 
-        try (ManualExpiry expiry = new ManualExpiry(tool(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), SECOND)) {
+        try (ManualExpiry expiry =
+                new ManualExpiry(tool(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), SECOND)) {
             assertThat(expiry.plan(From.position(SEGMENT_BYTES)).bytes()).isEqualTo(SEGMENT_BYTES);
         }
     }
@@ -247,7 +250,8 @@ class StreamStartTest extends UnequalDisksScenario {
     }
 
     private Disaster.Reader readFrom(long position, Site only) {
-        return cluster.new Reader(cluster.outside, From.position(position), List.of(cluster.cluster.feedAddress(only.id)))
+        return cluster
+                .new Reader(cluster.outside, From.position(position), List.of(cluster.cluster.feedAddress(only.id)))
                 .awaitOrError(writer.acknowledged.lastKey());
     }
 

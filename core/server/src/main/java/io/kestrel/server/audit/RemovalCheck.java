@@ -30,9 +30,10 @@ public final class RemovalCheck {
                 throw new KestrelException(
                         "No leader answered; see `kestrel status`, and check that this key is still valid.");
             }
-            throw new KestrelException("Node " + id + (nodes.answers.containsKey(id) ? " holds" : " is down, and may hold")
-                    + " unexpired messages that no other running member has; let a member that keeps as much copy them"
-                    + " from it, or pass --drop-oldest to give them up.");
+            throw new KestrelException(
+                    "Node " + id + (nodes.answers.containsKey(id) ? " holds" : " is down, and may hold")
+                            + " unexpired messages that no other running member has; let a member that keeps as much copy them"
+                            + " from it, or pass --drop-oldest to give them up.");
         }
     }
 }

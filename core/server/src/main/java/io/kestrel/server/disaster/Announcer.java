@@ -1,8 +1,5 @@
 package io.kestrel.server.disaster;
 
-import io.kestrel.server.retention.ArchiveStatus.Span;
-import io.kestrel.server.retention.Holdings;
-import io.kestrel.server.retention.HeldRanges;
 import io.kestrel.archive.LogBreak;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Membership;
@@ -12,7 +9,9 @@ import io.kestrel.log.MemberList;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.Founding;
 import io.kestrel.server.replica.StartMode;
+import io.kestrel.server.retention.ArchiveStatus.Span;
 import io.kestrel.server.retention.ExpiryChoice;
+import io.kestrel.server.retention.HeldRanges;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AnnouncementDecoder;
@@ -139,8 +138,8 @@ final class Announcer {
                 .history(own.history().id())
                 .orderedEnd(own.expiry().orderedEnd())
                 .heldFrom(own.expiry().held().first().from())
-.heldEnd(own.expiry().held().first().end())
-.joinedFrom(own.expiry().held().joinedFrom())
+                .heldEnd(own.expiry().held().first().end())
+                .joinedFrom(own.expiry().held().joinedFrom())
                 .answer((byte) own.expiry().answer().ordinal())
                 .choicePosition(own.founding().expiry().position())
                 .choiceKeeps(Wire.flag(own.founding().expiry().keeps()));

@@ -1,6 +1,5 @@
 package io.kestrel.server.disaster;
 
-import io.kestrel.server.retention.HeldRanges;
 import io.kestrel.archive.Retention;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.status.NodeState;
@@ -18,6 +17,7 @@ import io.kestrel.server.replica.MemberTracker;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.replica.StartMode;
+import io.kestrel.server.retention.HeldRanges;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.wire.ExpiryAnnouncementDecoder;
 import io.kestrel.transport.wire.RevocationsDecoder;

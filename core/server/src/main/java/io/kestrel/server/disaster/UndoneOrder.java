@@ -1,12 +1,12 @@
 package io.kestrel.server.disaster;
 
-import io.kestrel.server.retention.ArchiveStatus.Span;
-import io.kestrel.server.retention.Holdings;
-import io.kestrel.server.retention.HeldRanges;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;
 import io.kestrel.server.replica.StartMode.Expired;
+import io.kestrel.server.retention.ArchiveStatus.Span;
 import io.kestrel.server.retention.ExpiryChoice;
+import io.kestrel.server.retention.HeldRanges;
+import io.kestrel.server.retention.Holdings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,14 +24,19 @@ record UndoneOrder(long orderedEnd, HeldRanges held, Expired answer) {
 
     /** If two nodes were given different answers, the messages are kept. */
     static UndoneOrder of(Survivors survivors) {
-        List<Announcement> nodes = Stream.concat(survivors.present().stream(), survivors.others().stream()).toList();
+        List<Announcement> nodes = Stream.concat(survivors.present().stream(), survivors.others().stream())
+                .toList();
         List<UndoneOrder> all = nodes.stream().map(Announcement::expiry).toList();
         Holdings union = new Holdings();
         for (Announcement node : nodes) {
             HeldRanges held = node.expiry().held;
-            union.add(held.first().from(), held.first().end()).add(held.joinedFrom(), node.log().position());
+            union.add(held.first().from(), held.first().end())
+                    .add(held.joinedFrom(), node.log().position());
         }
-        Span first = all.stream().map(it -> it.held.first()).min(Comparator.comparingLong(Span::from)).orElseThrow();
+        Span first = all.stream()
+                .map(it -> it.held.first())
+                .min(Comparator.comparingLong(Span::from))
+                .orElseThrow();
         return new UndoneOrder(
                 all.stream().mapToLong(UndoneOrder::orderedEnd).max().orElseThrow(),
                 new HeldRanges(first, union.start(survivors.longest().log().position())),

@@ -306,8 +306,9 @@ public final class DigestWorker extends AbstractWorker {
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.damage().lastDamaged())
                 .node(node.id())
-                .soleHolders((short) (leads && sharedKey != peerKey ? parts.expiry.soleHolders(parts.cold.storedEnd()) : 0))
-.leads(Wire.flag(leads));
+                .soleHolders(
+                        (short) (leads && sharedKey != peerKey ? parts.expiry.soleHolders(parts.cold.storedEnd()) : 0))
+                .leads(Wire.flag(leads));
         parts.expiry.describe(account, history);
         parts.cold.describe(account);
         if (imprint != null) {

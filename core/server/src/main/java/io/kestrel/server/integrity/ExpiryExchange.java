@@ -1,6 +1,5 @@
 package io.kestrel.server.integrity;
 
-import io.kestrel.transport.Wire;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
@@ -15,6 +14,7 @@ import io.kestrel.server.retention.MajorityRetention;
 import io.kestrel.server.retention.StreamStart;
 import io.kestrel.server.retention.UnconfirmedOrders;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AccountEncoder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -157,7 +157,9 @@ public final class ExpiryExchange {
         int segments = start.sizeLimitOf(node.slot());
         account.sizeLimits(
                 node.slot(),
-                segments == StreamStart.NO_LIMIT ? Long.MAX_VALUE : node.geometry().bytesOf(segments));
+                segments == StreamStart.NO_LIMIT
+                        ? Long.MAX_VALUE
+                        : node.geometry().bytesOf(segments));
     }
 
     /** @param storedEnd as for {@link StreamStart#soleHolders} */

@@ -1,12 +1,10 @@
 package io.kestrel.server.replica;
 
-import io.kestrel.server.retention.HeldRanges;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.LogBreak;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Segments;
-import io.kestrel.archive.SetAside;
 import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideHashes;
@@ -28,6 +26,7 @@ import io.kestrel.server.disk.DiskScheduler;
 import io.kestrel.server.disk.ReadClass;
 import io.kestrel.server.ownership.StoreGuard;
 import io.kestrel.server.retention.ExpiryOrders;
+import io.kestrel.server.retention.HeldRanges;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.SharedStream;
 import io.kestrel.transport.Key;
@@ -164,7 +163,9 @@ public final class NodeStorage implements AutoCloseable {
     /** For the consensus thread: what this folder holds, and the cold tier too if a loss may be accepted. */
     public HeldRanges held() {
         HeldRanges inFolder = HeldRanges.of(segments, chain.position());
-return store == null ? inFolder : HeldRanges.withoutGaps(Math.min(firstStored, inFolder.first().from()));
+        return store == null
+                ? inFolder
+                : HeldRanges.withoutGaps(Math.min(firstStored, inFolder.first().from()));
     }
 
     /** What the start found recorded as committed in the present history; or empty. */

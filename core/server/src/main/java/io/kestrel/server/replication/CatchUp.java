@@ -1,11 +1,11 @@
 package io.kestrel.server.replication;
 
-import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.client.Settings;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.server.replica.Replica;
+import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;

@@ -1,10 +1,10 @@
 package io.kestrel.server.retention;
 
-import io.kestrel.log.ClusterVersion;
 import io.kestrel.consensus.LoggedExpiry;
 import io.kestrel.consensus.LoggedExpiry.State;
 import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.server.runtime.NodeContext;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -43,7 +43,12 @@ public final class ExpiryProposer {
     private long history;
 
     public ExpiryProposer(
-            NodeContext node, ReplicatedState state, ExpiryOrders orders, PeerArchives peers, StreamStart start, BooleanSupplier leads) {
+            NodeContext node,
+            ReplicatedState state,
+            ExpiryOrders orders,
+            PeerArchives peers,
+            StreamStart start,
+            BooleanSupplier leads) {
         this.node = node;
         this.state = state;
         this.orders = orders;

@@ -1,12 +1,12 @@
 package io.kestrel.server.retention;
 
-import java.util.stream.IntStream;
-import java.util.function.IntToLongFunction;
-import java.util.Arrays;
 import io.kestrel.consensus.Membership;
 import io.kestrel.server.runtime.NodeContext;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** What the peers last said of their archives. For any thread. */
 public final class PeerArchives {
@@ -88,7 +88,8 @@ public final class PeerArchives {
     }
 
     private boolean has(ArchiveStatus peer, long segment) {
-        return peer.oldest() <= segment && peer.commit() >= segment + node.geometry().segmentBytes();
+        return peer.oldest() <= segment
+                && peer.commit() >= segment + node.geometry().segmentBytes();
     }
 
     public boolean anyHasLatelyRead(long segment) {

@@ -1,17 +1,17 @@
 package io.kestrel.server.retention;
 
-import java.util.function.IntToLongFunction;
-import io.kestrel.log.ClusterVersion;
-import io.kestrel.consensus.ReplicatedState;
-import io.kestrel.archive.Retention;
 import io.kestrel.archive.Expiry;
 import io.kestrel.archive.Fields;
 import io.kestrel.archive.RecordType;
+import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
 import io.kestrel.consensus.LoggedExpiry;
 import io.kestrel.consensus.Membership;
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.ExpiredEnd;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -36,7 +36,9 @@ public final class StreamStart {
     private final Expiry record;
     private final LongSupplier commit;
     private final long[] releasedLimits;
-    private final IntToLongFunction limitStart = slot -> startUnder(sizeLimitOf(slot));
+    /** Made once, as feeds ask too often to allocate. */
+    private final IntToLongFunction limitStart;
+
     private volatile long ownLimitBytes;
     private volatile long unexpiredFrom = Holdings.NO_BOUND;
     private volatile long followedStart;
@@ -59,6 +61,7 @@ public final class StreamStart {
         this.orders = orders;
         this.record = segments.expiry();
         this.commit = commit;
+        this.limitStart = slot -> startUnder(sizeLimitOf(slot));
         this.releasedLimits = segments.hintFile(RELEASED_LIMITS).get();
     }
 
@@ -127,7 +130,8 @@ public final class StreamStart {
         int holders = 0;
         for (int slot = 0; slot < Membership.SLOTS; slot++) {
             if (node.members().isMember(slot)) {
-                long without = Math.min(onEveryVoter, heldWithout(slot, oldest, storedEnd).start(onEveryVoter));
+                long without = Math.min(
+                        onEveryVoter, heldWithout(slot, oldest, storedEnd).start(onEveryVoter));
                 long with = Math.min(withAll, Math.max(orders.loggedStart(), mayHoldFrom(slot)));
                 holders |= Math.max(expiredEnd, with) < without ? Membership.setOf(slot) : 0;
             }
@@ -208,7 +212,9 @@ public final class StreamStart {
 
     /** Where a copy that is level starts, if its files may fill that many segments. */
     private long startUnder(int limitSegments) {
-        long fullSegments = (long) limitSegments - 1 - (limitsCountSpares() ? node.settings().spareSegments() : 0);
+        long fullSegments = (long) limitSegments
+                - 1
+                - (limitsCountSpares() ? node.settings().spareSegments() : 0);
         return node.geometry().segmentStart(commit.getAsLong())
                 - fullSegments * node.geometry().segmentBytes();
     }

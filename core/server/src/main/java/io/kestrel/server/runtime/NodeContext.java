@@ -102,7 +102,9 @@ public record NodeContext(
 
     /** Reads the committed stream from the other members. A standby may be far away, so it is used only while no voter will do. */
     public Upstream peerUpstream(Network network) {
-        List<Long> standbys = cluster().memberList().standbyIds().stream().map(cluster()::feedAddress).toList();
+        List<Long> standbys = cluster().memberList().standbyIds().stream()
+                .map(cluster()::feedAddress)
+                .toList();
         List<Long> feeds = new ArrayList<>(cluster().feeds(0, host.random()));
         feeds.addAll(standbys);
         feeds.remove(Long.valueOf(cluster().feedAddress(id)));

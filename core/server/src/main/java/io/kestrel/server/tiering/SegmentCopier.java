@@ -143,7 +143,9 @@ final class SegmentCopier {
 
     /** Returns whether it has. A standby's link may be long, so it uploads only a segment that no voter can, or does. */
     private boolean leaveToVoters(long segment, boolean isInAnotherStore) {
-        return !job.node.isVoter() && (isInAnotherStore || job.peers.anyVoterHas(segment)) && parts.schedule.refer(segment);
+        return !job.node.isVoter()
+                && (isInAnotherStore || job.peers.anyVoterHas(segment))
+                && parts.schedule.refer(segment);
     }
 
     /**
