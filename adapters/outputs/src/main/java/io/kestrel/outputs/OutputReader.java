@@ -4,6 +4,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
+import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.client.subscribe.LostException;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
@@ -65,9 +66,14 @@ public final class OutputReader implements Consumer<EarlyOutputs>, AutoCloseable
     private final int client;
     private final NanoClock clock;
     private final Network network;
-    private final Subscriber log;
+    private final ServiceCopy.Access outputs;
+    /** Null unless the reader starts live. */
+    private final LiveStart liveStart;
+
+    /** Reads the outputs. Until a live start has been found, it is one of that search's scouts instead. */
+    private Subscriber log;
     /** Watches the inputs' cluster for a loss, and is sent no message. It is {@link #log} if there is only one cluster. */
-    private final Subscriber inputs;
+    private Subscriber inputs;
 
     private final Inlet inlet = new Inlet();
     private final OutputMerge merge;
@@ -85,11 +91,18 @@ public final class OutputReader implements Consumer<EarlyOutputs>, AutoCloseable
 
     private long nowNs;
 
-    /** Starts with the first output that the log has from there on. */
+    /**
+     * Starts with the first output that the log has from there on. From {@link From#LIVE} it gives every output that is logged after this
+     * call, however late it is first polled or a cluster answers, and may begin with a few from just before.
+     */
     public OutputReader(ServiceCopy.Setup service, From from) {
         this.client = service.client();
         this.merge = new OutputMerge(client);
         this.clock = service.inputs().host().clock();
+        this.outputs = service.outputs();
+        this.liveStart = from.kind() == From.Kind.LIVE
+                ? new LiveStart(clock, outputs.cluster().settings().geometry())
+                : null;
         this.network = service.inputs().host().networks().get();
         try {
             this.log = subscribe(service.outputs(), from, Via.AUTO, Filter.client(client));
@@ -195,9 +208,15 @@ public final class OutputReader implements Consumer<EarlyOutputs>, AutoCloseable
 
     private int cycle() {
         nowNs = clock.nanoTime();
-        int work = merge.origin() == null ? 0 : inlet.read(runHandler);
+        // While early outputs wait only because the log is unread, no more are taken, or a mismatch would be found
+        // late.
+        boolean takesEarly = merge.origin() != null && (isOverdue || merge.waitNs(nowNs) <= overdueNs);
+        int work = takesEarly ? inlet.read(runHandler) : 0;
         if (inputs != log) {
             work += inputs.poll(_ -> {});
+        }
+        if (liveStart != null && !liveStart.isFound()) {
+            return work + searchLiveStart();
         }
         // An output cannot be named until both histories are known.
         if (inputs == log || inputs.isLocated()) {
@@ -207,11 +226,33 @@ public final class OutputReader implements Consumer<EarlyOutputs>, AutoCloseable
             }
         }
         boolean wasOverdue = isOverdue;
-        isOverdue = merge.waitNs(nowNs) > overdueNs;
+        long waitNs = merge.waitNs(nowNs);
+        // The log is to blame only if this reader has read what it had for at least half of that time.
+        isOverdue = waitNs > overdueNs && (wasOverdue || !log.hasCurrentSource() || log.lagNs() <= waitNs / 2);
         if (isOverdue && !wasOverdue) {
             handler.onOverdue(merge.logged() + 1);
         }
         return work;
+    }
+
+    private int searchLiveStart() {
+        try {
+            int work = log.poll(message -> liveStart.onScouted(message, log));
+            if (!liveStart.advance(log)) {
+                return work;
+            }
+        } catch (ExpiredException e) {
+            liveStart.onExpired(e.oldestPosition());
+        }
+        Subscriber scout = log;
+        Filter filter = liveStart.isFound()
+                ? Filter.client(client)
+                : outputs.key().grant().readable();
+        log = subscribe(outputs, From.position(liveStart.position()), Via.AUTO, filter);
+        log.keepToStream(scout.streamId());
+        inputs = inputs == scout ? log : inputs;
+        scout.close();
+        return 1;
     }
 
     private ControlledMessageHandler.Action onRun(int type, MutableDirectBuffer buffer, int offset, int length) {
@@ -220,6 +261,9 @@ public final class OutputReader implements Consumer<EarlyOutputs>, AutoCloseable
 
     private void onLogged(Message message) {
         requireSameHistories();
+        if (liveStart != null && merge.logged() == 0 && liveStart.isEarlier(message, log)) {
+            return;
+        }
         KestrelException problem = merge.onLogged(message, handler);
         if (problem != null) {
             throw fail(problem);

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -347,6 +348,58 @@ class EarlyOutputTest {
         assertThat(early).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void liveReaderGivesEveryOutputThatFollowsItsCreationHoweverLateItIsPolled(boolean isOnANodesHost) {
+        startCluster();
+        start(rig.outside, new Counting(), true);
+        Sender orders = publishFive();
+        Program program = (isOnANodesHost ? rig.hosts.getFirst() : rig.outside).start("gateway");
+        OutputReader reader = new OutputReader(setup(program), From.LIVE);
+        orders.publish(300);
+        rig.await("all are logged", () -> logged.size() == 610);
+        rig.world.runFor(SECOND / 2);
+
+        assertThat(numbersFrom(reader, program, 610)).isEqualTo(numbers(11, 610));
+    }
+
+    @Test
+    void liveReaderThatStartsWhileItIsCutOffSkipsNothing() {
+        startCluster();
+        start(rig.outside, new Counting(), true);
+        Sender orders = publishFive();
+        rig.world.runFor(5 * SECOND);
+        Machine machine = rig.fabric.addMachine();
+        Program program = machine.start("gateway");
+        OutputReader reader = new OutputReader(setup(program), From.LIVE);
+        blockReading(machine, true);
+        rig.world.after(SECOND, () -> IntStream.range(0, 5).forEach(_ -> orders.offer()));
+        rig.world.after(3 * SECOND, () -> blockReading(machine, false));
+
+        assertThat(numbersFrom(reader, program, 20)).isEqualTo(numbers(11, 20));
+    }
+
+    @Test
+    void gatewayThatIsSlowerThanABurstDoesNotBlameTheLog() {
+        startCluster(new Rig(Rig.realisticSettings(Map.of())));
+        Gateway gateway = new Gateway(rig.outside);
+        Counting large = new Counting();
+        large.padding = 20_000;
+        gateway.startCopy(large, true);
+        Sender orders = publishFive();
+
+        gateway.isBusy = true;
+        orders.publish(150);
+        rig.await("all are logged", () -> logged.size() == 310);
+        while (gateway.reader.lastLogged() < 310) {
+            gateway.reader.poll(gateway);
+            rig.world.runFor(600 * MS);
+        }
+
+        assertThat(overdue).isEmpty();
+        assertThat(taken).isEqualTo(logged);
+    }
+
     @Test
     void gatewayThatIsBusyHoldsUpNoCopyAndTakesWhatItMissedFromTheLog() {
         startCluster(new Rig(Rig.realisticSettings(Map.of())));
@@ -406,6 +459,42 @@ class EarlyOutputTest {
         rig.world.runFor(SECOND);
         assertThat(logged).hasSize(10);
         return orders;
+    }
+
+    /** Polls until the handler has been given that number. */
+    private List<Long> numbersFrom(OutputReader reader, Program program, long last) {
+        List<Long> numbers = new ArrayList<>();
+        program.run(new Worker() {
+            @Override
+            public String name() {
+                return "gateway";
+            }
+
+            @Override
+            public int doWork() {
+                return reader.poll(output -> numbers.add(output.number()));
+            }
+
+            @Override
+            public Network network() {
+                return reader.network();
+            }
+
+            @Override
+            public long patienceNs() {
+                return reader.patienceNs();
+            }
+        });
+        rig.await("it has the last", () -> numbers.contains(last));
+        return numbers;
+    }
+
+    private static List<Long> numbers(long first, long last) {
+        return LongStream.rangeClosed(first, last).boxed().toList();
+    }
+
+    private void blockReading(Machine from, boolean isBlocked) {
+        IntStream.range(0, Rig.NODES).forEach(id -> rig.fabric.setBlocked(from, cluster.feedAddress(id), isBlocked));
     }
 
     private void blockPublishing(Machine from, boolean isBlocked) {
