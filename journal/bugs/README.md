@@ -566,3 +566,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-1001: replacing a standby that kept more than the voters dropped unexpired messages](loss-1001-nobody-copied-from-a-standby.md)
 - [wrong-1010: after a restart, replays and backups left out what a running node kept](wrong-1010-the-start-passed-a-returning-node.md)
 - [other-1096: `--expired=keep` brought nothing back, and broke replays from the start](other-1096-keep-moved-the-start-across-a-gap.md)
+- [wrong-1020 and wrong-1025: an `OutputReader` skipped the first answers, and blamed the log](wrong-1020-a-live-reader-skipped-the-first-answers.md)
+- [wrong-1021 and hang-1081: a FIX connection's waits had no deadline](wrong-1021-an-order-traded-after-the-close.md)

@@ -271,6 +271,35 @@ class FixSessionIT extends FixVenue {
 
     @Test
     @AsInProduction
+    void counterpartyThatIgnoresTheLogoutAtTheCloseEntersNoOrderAndIsDisconnected() throws IOException {
+        Instant close = Instant.now().plusSeconds(20);
+        restartWith(hours(close, close) + "\nLogoutTimeout=5");
+        RawFixConnection today = connect().send(RESET, order(2, "a1"));
+        today.await("11=a1 150=0");
+        today.await("35=5");
+        today.send(order(3, "late")).awaitEnd();
+
+        RawFixConnection tomorrow = connect().send(logon(1), order(2, "a2"));
+        tomorrow.await("11=a2 150=0");
+
+        assertThat(today.received("35=5")).hasSizeLessThan(10);
+        assertThat(tomorrow.received("11=a1 150=4")).hasSize(1);
+        assertThat(tomorrow.received("11=late")).singleElement().asString().contains("150=8", "103=2");
+    }
+
+    @Test
+    void connectionWhoseLogonIsIgnoredAsADuplicateIsClosed() {
+        connect().send(RESET, logout(2)).awaitEnd();
+
+        connect()
+                .send(logon(1).replace(" 98=", " 43=Y 122=20270101-00:00:00 98="))
+                .awaitEnd();
+
+        assertThat(connect().send(logon(3)).await("35=A")).contains("108=30");
+    }
+
+    @Test
+    @AsInProduction
     void gatewayThatStartsOnANewDayRepeatsOnlyWhatWasNeverConfirmedAndFlagsIt() throws IOException {
         restartWith(hoursFrom(Instant.now().minusSeconds(600)));
         RawFixConnection today = connect().send(RESET, order(2, "a1"));

@@ -20,6 +20,7 @@ final class FixHeartbeats {
     private Duration interval = Duration.ZERO;
     private long sentNs;
     private long receivedNs;
+    private long logoutNs;
     private boolean hasSentTestRequest;
 
     /** @param timeoutMultiplier QuickFIX/J's HeartBeatTimeoutMultiplier */
@@ -40,6 +41,11 @@ final class FixHeartbeats {
         sentNs = System.nanoTime();
     }
 
+    /** Only the answer ends the wait that this starts, whatever else is sent meanwhile. */
+    void onFirstLogout() {
+        logoutNs = System.nanoTime();
+    }
+
     void onReceived() {
         receivedNs = System.nanoTime();
         hasSentTestRequest = false;
@@ -55,7 +61,7 @@ final class FixHeartbeats {
         if (silentIntervals >= 1 + timeoutMultiplier) {
             session.disconnect("Timed out waiting for heartbeat", true);
         } else if (session.sentLogout()) {
-            if (nowNs - sentNs >= TimeUnit.SECONDS.toNanos(session.getLogoutTimeout())) {
+            if (nowNs - logoutNs >= TimeUnit.SECONDS.toNanos(session.getLogoutTimeout())) {
                 session.disconnect("Timed out waiting for logout response", true);
             }
         } else if (!hasSentTestRequest && silentIntervals >= 1 + session.getTestRequestDelayMultiplier()) {

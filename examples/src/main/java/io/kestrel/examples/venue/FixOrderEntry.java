@@ -87,10 +87,13 @@ final class FixOrderEntry {
      * The result completes once the request is in the stream. QuickFIX/J turns each of the checked exceptions into a reject.
      *
      * @param run as in {@link FixRequest}
+     * @param isClosed whether the session has closed, so that a new order is rejected
      */
-    CompletableFuture<?> onMessage(Message message, long run)
+    CompletableFuture<?> onMessage(Message message, long run, boolean isClosed)
             throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        FixRequest request = read(message, run);
+        FixRequest given = read(message, run);
+        boolean isTooLate = isClosed && !given.isCancel() && given.problem() == Problem.NONE;
+        FixRequest request = isTooLate ? given.with(Problem.CLOSED) : given;
         FieldMap header = message.getHeader();
         boolean isResent = (isSet(header, PossResend.FIELD) && byClOrdId.containsKey(request.clOrdId()))
                 || (isSet(header, PossDupFlag.FIELD) && isPublished(request));

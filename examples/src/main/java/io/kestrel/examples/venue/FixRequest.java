@@ -45,7 +45,8 @@ record FixRequest(
                 "This resend was not entered, as the original may have been; reconcile it with the venue."),
         MALFORMED(
                 OrdRejReason.OTHER,
-                "This request got a Reject before the last reset; mend it, and choose a new ClOrdID.");
+                "This request got a Reject before the last reset; mend it, and choose a new ClOrdID."),
+        CLOSED(OrdRejReason.EXCHANGE_CLOSED, "This order came after the session had closed.");
 
         final int ordRejReason;
         final String text;

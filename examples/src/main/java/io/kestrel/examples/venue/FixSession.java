@@ -57,6 +57,9 @@ final class FixSession extends ApplicationAdapter implements Responder {
     /** Null while the counterparty is away. */
     private FixConnection connection;
 
+    /** Whether the present connection's orders have been cancelled, because the gateway has sent its Logout. */
+    private boolean hasClosed;
+
     /** Whether QuickFIX/J has handed over any message while it was given the present one. */
     private boolean mayHaveActed;
 
@@ -127,6 +130,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
             wakeUps.drainPermits();
             takeMessages(MAX_CYCLE_MESSAGES);
             session.next();
+            closeIfLoggingOut();
             heartbeats.poll();
             dropConnectionIfOver();
             takeNewConnection();
@@ -159,7 +163,8 @@ final class FixSession extends ApplicationAdapter implements Responder {
     @Override
     public void fromApp(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
         mayHaveActed = true;
-        CompletableFuture<?> sequenced = entry.onMessage(message, store.run());
+        CompletableFuture<?> sequenced =
+                entry.onMessage(message, store.run(), session.sentLogout() || !session.isSessionTime());
         store.countOnlyAfter(sequenced);
         var _ = sequenced.thenRun(this::wake);
     }
@@ -203,6 +208,11 @@ final class FixSession extends ApplicationAdapter implements Responder {
                 return;
             }
             take(connection.arrivals.remove().text());
+            if (session.hasResponder() && !session.isLoggedOn()) {
+                // QuickFIX/J drops some Logons without a word, and no timer runs for a connection that is not logged
+                // on.
+                session.disconnect("The connection's Logon was not accepted", true);
+            }
         }
         wake();
     }
@@ -279,6 +289,15 @@ final class FixSession extends ApplicationAdapter implements Responder {
         }
     }
 
+    /** The orders end when the gateway sends its Logout, as at the close, and not when the counterparty chooses to answer it. */
+    private void closeIfLoggingOut() {
+        if (!hasClosed && session.hasResponder() && session.sentLogout()) {
+            hasClosed = true;
+            heartbeats.onFirstLogout();
+            var _ = entry.cancelAll().thenRun(this::wake);
+        }
+    }
+
     /** Every connection ends here, after the last message that was taken from it, so its orders are always cancelled. */
     private void dropConnectionIfOver() throws IOException {
         if (session.hasResponder()) {
@@ -296,6 +315,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
         }
         if (connection != null && !session.hasResponder()) {
             connection = null;
+            hasClosed = false;
             store.forgetArrivals();
             var _ = entry.cancelAll().thenRun(this::wake);
         }
