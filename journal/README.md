@@ -202,6 +202,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Commit times go in the log](commit-times-in-the-log.md)
 - [A fast reader checks every message](checking-every-message.md)
 - [Groups: many subscribers on one reader](groups.md)
+- [A member owns its place, and each of its waits has a deadline](members-and-their-deadlines.md)
 - [One index for a host's filtered readers](an-index-for-a-host.md)
 - [How long a reader of shared memory naps](naps.md)
 - [Topics, filtered reading and limited keys](filtered-reading.md)

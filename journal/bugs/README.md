@@ -568,3 +568,11 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-1096: `--expired=keep` brought nothing back, and broke replays from the start](other-1096-keep-moved-the-start-across-a-gap.md)
 - [wrong-1020 and wrong-1025: an `OutputReader` skipped the first answers, and blamed the log](wrong-1020-a-live-reader-skipped-the-first-answers.md)
 - [wrong-1021 and hang-1081: a FIX connection's waits had no deadline](wrong-1021-an-order-traded-after-the-close.md)
+- [hang-1065: six slow members were never set aside](hang-1065-equally-slow-members-stayed.md)
+- [hang-1066: a distant group starved while members came and went](hang-1066-a-distant-group-starved-on-changes.md)
+- [hang-1067: a member waited without end behind a neighbour's replay](hang-1067-a-member-waited-behind-a-stuck-replay.md)
+- [hang-1068: sixteen stuck searches kept all other joiners out, untold](hang-1068-sixteen-stuck-searches-kept-all-out.md)
+- [hang-1069: a member that moved without a majority was shut out](hang-1069-a-moved-member-had-no-pass.md)
+- [wrong-1024: a filtered reader that had read everything ended as expired](wrong-1024-a-level-reader-ended-as-expired.md)
+- [wrong-1019: a starved relay's readers were untold for four election timeouts](wrong-1019-a-notice-waited-for-the-lease.md)
+- [other-888: a replay whose long datagrams vanished was never told](other-888-a-replay-was-never-told.md)

@@ -26,7 +26,7 @@ class GroupHandlersIT {
 
     @Test
     void neighbourOutlivesACheckedExceptionAnErrorFromOnFailureAndAnInterrupt() {
-        Desk checked = new Desk(() -> sneak(new IOException("Broken pipe")));
+        Desk checked = new Desk(() -> RandomMember.sneak(new IOException("Broken pipe")));
         Desk interrupter = new Desk(() -> Thread.currentThread().interrupt());
         Desk neighbour = new Desk(() -> assertThat(Thread.interrupted()).isFalse());
         try (Kestrel kestrel = cluster.connect(Via.AUTO)) {
@@ -69,11 +69,6 @@ class GroupHandlersIT {
                 assertThat(got).isEqualTo(List.copyOf(whole.positions).subList(0, got.size()));
             }
         }
-    }
-
-    @SuppressWarnings("unchecked")
-    private static <T extends Throwable> void sneak(Throwable thrown) throws T {
-        throw (T) thrown;
     }
 
     private static final class Desk implements GroupMember.Handler {

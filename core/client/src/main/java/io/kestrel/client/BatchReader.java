@@ -40,6 +40,7 @@ final class BatchReader {
     /** What a sweep held there did not verify, so the reader must get past that by itself. */
     private long sweepFailedAt = -1;
 
+    private boolean isRiding;
     private long pollTickNs;
     private long busyNs;
 
@@ -58,7 +59,13 @@ final class BatchReader {
         return nowNs - busyNs;
     }
 
+    /** Whether the last poll was one of a sweep. */
+    boolean isRiding() {
+        return isRiding;
+    }
+
     void beginPoll() {
+        isRiding = false;
         pollTickNs = tick.nanoTime();
     }
 
@@ -125,7 +132,8 @@ final class BatchReader {
         upstream.setReadPosition(start);
         upstream.setAwaitsLevel(!cursor.isLive());
         TermBuffers sweep = upstream.ride(ring, start, !cursor.isLive() && start > sweepFailedAt, nowNs);
-        if (sweep != null) {
+        isRiding = sweep != null;
+        if (isRiding) {
             int work = pollSweep(handler, sweep);
             if (!cursor.isClosed()) {
                 upstream.poll(0, nowNs);

@@ -91,7 +91,7 @@ public final class Block {
         runStart = frames.batchPosition();
         runEnd = runStart + length;
         nextPosition = history.positionOf(runEnd);
-        position = GroupMember.UNPLACED;
+        position = MemberPlace.UNPLACED;
     }
 
     /** Members nearly always start at the same position, so the messages are counted once. */

@@ -28,9 +28,9 @@ final class Cursor {
     final StalenessTracker backlog;
 
     private final BatchRun frames = new BatchRun();
-    private final long earliestNs;
     private final Message message = new Message(frames);
 
+    private long earliestNs;
     private Filter filter;
     private boolean isFiltered;
     /** Null unless the subscriber reads for a group. */
@@ -76,7 +76,9 @@ final class Cursor {
         isFiltered = !wanted.passesAllMessages();
     }
 
+    /** For a group's reader. It leaves a starting time to its members, as they come and go. */
     void tellRunsTo(RunListener listener) {
+        earliestNs = Long.MIN_VALUE;
         runListener = listener;
     }
 

@@ -1,9 +1,11 @@
 package io.kestrel.client;
 
+import io.kestrel.client.GroupMember.State;
 import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.Filter;
-import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -11,7 +13,10 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -33,37 +38,67 @@ final class GroupReader implements Subscriber.Handler {
         }
     }
 
+    /**
+     * What all the readers of a group have in common.
+     *
+     * @param pass as {@link io.kestrel.client.feed.Upstream#pass}, for all of the group's threads
+     * @param readable narrows a filter to what the group's key may read
+     * @param onLeft takes each member that has ended, or must go to another reader
+     */
+    record Context(
+            Cluster cluster,
+            NanoClock clock,
+            NanoClock tick,
+            Turns turns,
+            AtomicLong pass,
+            UnaryOperator<Filter> readable,
+            Consumer<GroupMember> onLeft) {}
+
+    /** For so long a late member may be made to wait for an earlier one. After that it only goes forward, so that no arrivals can starve it. */
+    private static final long GATHERING_NS = TimeUnit.SECONDS.toNanos(2);
+    /** Narrowing a filter only saves bytes, and takes a second session for a while. */
+    private static final long NARROWING_GAP_NS = TimeUnit.SECONDS.toNanos(5);
+
     final Subscriber subscriber;
-    /** When the member that has been here longest began to read, or was set aside. */
-    long sinceNs;
+    final long startedNs;
+    /** As {@link GroupMember#turnsGivenUp}, of the members with which it started. */
+    final int turnsGivenUp;
+
+    long gathersUntilNs;
+    /** Its members have waited for a replay in vain, so until then it joins none. */
+    long aloneUntilNs = Long.MIN_VALUE;
 
     boolean isAside;
-    /** Members have left, so the source may be sending more than is wanted. */
-    boolean hasShrunk;
 
     private final SliceEnded sliceEnded = new SliceEnded();
+    private final Context context;
     private final Turns turns;
-    private final Consumer<GroupMember> onLeft;
     private final NanoClock tick;
     private final SlowMemberDetector slowMembers;
-    private final long segmentBytes;
 
     private final Block block = new Block();
     /** Blocks are judged by their oldest messages, which the subscriber's own tracker has passed. */
     private final StalenessTracker blockBacklog;
 
-    private final Queue<GroupMember> waiting = new PriorityQueue<>(Comparator.comparingLong(member -> member.position));
+    /** The members that are searching or waiting. */
+    private final Queue<GroupMember> waiting =
+            new PriorityQueue<>(Comparator.comparingLong(member -> member.place.position));
+
     private final MemberSlots slots = new MemberSlots();
     /** Members that have been closed, or want to step aside. */
     private final Queue<GroupMember> flagged = new ConcurrentLinkedQueue<>();
 
     private volatile boolean hasFlagged;
+    /** From this position on, an entry may be some member's first. */
     private long nextAdmission = Long.MAX_VALUE;
 
     /** The members that take messages have been given all before this position. */
-    private long passed = GroupMember.UNPLACED;
-    /** It starts at a time that it has not yet seen pass, so its position does not say where its members start. */
-    private boolean awaitsTime;
+    private long passed = MemberPlace.UNPLACED;
+
+    /** Its source may be sending more than its present members want. */
+    private boolean mayBeTooWide;
+
+    private long narrowingDueNs = Long.MIN_VALUE;
 
     /** Whether it has ever had a member that needs these one by one. */
     private boolean wantsMessages;
@@ -77,23 +112,21 @@ final class GroupReader implements Subscriber.Handler {
     /** The tick has changed since the age of a message was last checked. */
     private boolean mayBeStale;
 
-    /** @param onLeft takes each member that has failed, or must go to another reader */
-    GroupReader(
-            Subscriber subscriber,
-            From from,
-            Turns turns,
-            NanoClock tick,
-            Cluster cluster,
-            Consumer<GroupMember> onLeft) {
+    /** The subscriber has not been polled, and begins at the earliest of those members' places. */
+    GroupReader(Context context, Subscriber subscriber, List<GroupMember> members) {
+        this.context = context;
         this.subscriber = subscriber;
-        this.awaitsTime = from.kind() == From.Kind.TIME;
-        this.turns = turns;
-        this.tick = tick;
-        this.slowMembers = new SlowMemberDetector(subscriber, slots, cluster);
-        this.segmentBytes = cluster.settings().segmentBytes();
-        this.onLeft = onLeft;
+        this.turns = context.turns;
+        this.tick = context.tick;
+        this.startedNs = context.clock.nanoTime();
+        this.gathersUntilNs = startedNs + GATHERING_NS;
+        this.turnsGivenUp = members.getFirst().turnsGivenUp;
+        this.isAside = members.getFirst().isAside;
+        this.slowMembers = new SlowMemberDetector(subscriber, context.cluster);
         this.blockBacklog = subscriber.cursor.backlog.downstream();
         subscriber.cursor.tellRunsTo(this::onRun);
+        askFor(members.stream().map(member -> member.filter).toList());
+        members.forEach(this::add);
     }
 
     long passed() {
@@ -106,7 +139,29 @@ final class GroupReader implements Subscriber.Handler {
 
     /** Whether members may move to it, or from it. The rest of a batch may have been filtered for those that it has now. */
     boolean mayMerge() {
-        return !isEmpty() && !isAside && !awaitsTime && subscriber.isLocated() && !subscriber.cursor.isInBatch();
+        return !isEmpty() && !isAside && !isSearching() && !subscriber.lacksSource() && !subscriber.cursor.isInBatch();
+    }
+
+    boolean hasWaiting() {
+        return !waiting.isEmpty();
+    }
+
+    boolean isSearching() {
+        return !subscriber.isLocated();
+    }
+
+    boolean isStuck() {
+        return subscriber.lacksSource() || isDeclined();
+    }
+
+    /** Whether the nodes have said that they cannot supply its place, and not because that has expired. */
+    boolean isDeclined() {
+        return subscriber.sources.isUnsupplied() && !subscriber.sources.awaitsVerdict();
+    }
+
+    /** It passes all that its members want. */
+    Filter filter() {
+        return subscriber.sources.wanted();
     }
 
     /** Whether it is polled before the others, and for as long as it likes. */
@@ -124,30 +179,96 @@ final class GroupReader implements Subscriber.Handler {
                 .toList();
     }
 
-    void add(GroupMember member) {
-        member.reader = this;
+    /** Asks its source for that too, and returns whether that already sends it. */
+    boolean widenFor(Filter needed, long nowNs) {
+        if (!SubscriberSources.covers(filter(), needed)) {
+            askFor(List.of(filter(), needed));
+            mayBeTooWide = true;
+            narrowingDueNs = nowNs + NARROWING_GAP_NS;
+        }
+        return subscriber.sources.keepsSupplying(needed);
+    }
+
+    void narrowIfDue(long nowNs) {
+        if (mayBeTooWide && nowNs >= narrowingDueNs && mayMerge()) {
+            askFor(members().stream().map(member -> member.filter).toList());
+            mayBeTooWide = false;
+            narrowingDueNs = nowNs + NARROWING_GAP_NS;
+        }
+    }
+
+    /** That reader is not behind this one. */
+    void takeMembersOf(GroupReader other) {
+        mayBeTooWide |= other.mayBeTooWide;
+        gathersUntilNs = Math.min(gathersUntilNs, other.gathersUntilNs);
+        for (GroupMember member : other.members()) {
+            other.remove(member);
+            add(member);
+        }
+    }
+
+    /** Its members go to the back of the queue, and it is then closed. */
+    void giveUpTurn() {
+        int turnsInARow = isStuck() ? turnsGivenUp + 1 : 1;
+        for (GroupMember member : members()) {
+            remove(member);
+            member.turnsGivenUp = turnsInARow;
+            context.onLeft.accept(member);
+        }
+    }
+
+    /** While it has no source: lets go of the members that do not need what it lacks. They may gather again once it has one. */
+    void releaseThoseAhead(long nowNs) {
+        gathersUntilNs = nowNs + GATHERING_NS;
+        Geometry geometry = context.cluster.settings().geometry();
+        for (GroupMember member : List.copyOf(waiting)) {
+            if (member.state == State.WAITING && member.place.strideStart(geometry) > subscriber.cursor.offset()) {
+                leave(member, null);
+            }
+        }
+    }
+
+    /** Tells the members that have waited for it for too long, and returns them in the order of their positions. */
+    List<GroupMember> tellOverdue(long nowNs) {
+        List<GroupMember> overdue = waiting.stream()
+                .filter(member -> member.state == State.WAITING && member.isOverdue(nowNs))
+                .sorted(Comparator.comparingLong(member -> member.place.position))
+                .toList();
+        overdue.forEach(member -> tellOfSource(member, true));
+        return overdue.stream().filter(this::isHere).toList();
+    }
+
+    private void askFor(List<Filter> filters) {
+        subscriber.sources.askFor(context.readable.apply(Filter.covering(filters)));
+    }
+
+    private void add(GroupMember member) {
+        member.enter(member.place.isFound() ? State.WAITING : State.SEARCHING, this);
         waiting.add(member);
         if (member.isClosed || member.wantsAside) {
             flag(member);
         }
-        nextAdmission = Math.min(nextAdmission, member.position);
-        wantsMessages |= member.blockHandler == null || awaitsTime;
+        nextAdmission = Math.min(nextAdmission, member.place.position);
+        wantsMessages |= member.blockHandler == null || member.place.awaitsTime();
         wantsEvents |= member.filter.passesEvents();
         Filter messages = wantsMessages ? Filter.ALL : Filter.NONE;
         subscriber.cursor.passOnly(wantsEvents ? messages.withEvents() : messages);
     }
 
+    /** The member is then queued, and its place has all that another reader needs. */
     void remove(GroupMember member) {
-        member.position = awaitsTime ? GroupMember.UNPLACED : member.position();
-        member.waitedNs = subscriber.sourceWatch.waitedNs();
-        member.reader = null;
-        hasShrunk = true;
-        if (member.slot < 0) {
-            waiting.remove(member);
-        } else {
-            member.history = subscriber.cursor.history();
+        member.place.position = member.position();
+        member.place.waitedNs = subscriber.sourceWatch.waitedNs();
+        member.turnsGivenUp = 0;
+        mayBeTooWide = true;
+        if (member.state == State.SERVED) {
+            member.place.history = subscriber.cursor.history();
+            member.waitsSinceNs = context.clock.nanoTime();
             slots.remove(member);
+        } else {
+            waiting.remove(member);
         }
+        member.enter(State.QUEUED, null);
     }
 
     /** For any thread. The reader attends to that member before it calls another handler. */
@@ -157,31 +278,35 @@ final class GroupReader implements Subscriber.Handler {
     }
 
     /** Ends the members that needed what it cannot read. Those that are further on go to another reader. */
-    void fail(RuntimeException why) {
+    private void fail(RuntimeException why) {
         // Segments expire whole, and each further reader would take a second to learn the same.
+        long segmentBytes = context.cluster.settings().segmentBytes();
         long restBytes = why instanceof ExpiredException ? ~subscriber.cursor.offset() & segmentBytes - 1 : 0;
         long lastNeeded = restBytes > 0 ? subscriber.position() + restBytes : passed;
         for (GroupMember member : members()) {
-            boolean isReached = member.slot >= 0 || member.position <= lastNeeded || !subscriber.isLocated();
+            boolean isReached = member.state == State.SERVED || member.place.position <= lastNeeded || isSearching();
             leave(member, isReached && !member.isClosed ? why : null);
         }
     }
 
     int poll() {
+        attendToFlagged();
+        if (isEmpty() || subscriber.cursor.isClosed()) {
+            return 0;
+        }
         int work = 1;
         seenTick = tick.nanoTime();
         hasTicked = false;
         turns.useSlots(slots);
         try {
-            work = subscriber.poll(this);
-            if (work == 0) {
-                subscriber.requireKey();
-            }
+            work = pollSubscriber();
         } catch (SliceEnded _) {
             return work;
-        } catch (RuntimeException why) {
-            fail(why);
+        } catch (RuntimeException | Error e) {
+            fail(e instanceof RuntimeException why ? why : new KestrelException("The reader failed: " + e + ".", e));
             return work;
+        } finally {
+            subscriber.sources.sharePass(context.pass);
         }
         passed = subscriber.position();
         if (subscriber.isLocated()) {
@@ -198,10 +323,30 @@ final class GroupReader implements Subscriber.Handler {
         return work;
     }
 
+    /** A subscriber outlives the want of a socket, so its members are only told that they have no source. */
+    private int pollSubscriber() {
+        try {
+            int work = subscriber.poll(this);
+            if (work == 0) {
+                subscriber.requireKey();
+            }
+            return work;
+        } catch (KestrelException e) {
+            if (!(e.getCause() instanceof UncheckedIOException) || !subscriber.sources.isAdrift()) {
+                throw e;
+            }
+            subscriber.sourceWatch.poll(this, false, context.clock.nanoTime());
+            return 0;
+        }
+    }
+
     @Override
     public void onMessage(Message message) {
         message.decode();
-        reach(message.position());
+        if (message.position() >= nextAdmission) {
+            admitFor(message.position(), message.timeNs());
+        }
+        passed = message.position();
         if (slots.count > slots.ofBlocks.length) {
             boolean _ = checkTick();
             attendToFlagged();
@@ -216,10 +361,11 @@ final class GroupReader implements Subscriber.Handler {
 
     @Override
     public void onEvent(Event event) {
-        reach(event.position());
+        admitFor(event.position(), event.timeNs());
+        passed = event.position();
         LastEntry entry = subscriber.cursor.lastEntry;
         for (GroupMember member : slots.members) {
-            if (member != null && member.filter.passesEvents()) {
+            if (member != null && member.filter.passesEvents() && !member.place.awaitsTime()) {
                 requireFresh(subscriber.cursor.backlog, entry.batchOffset());
                 call(member, handler -> {
                     member.mark.set(entry);
@@ -233,9 +379,9 @@ final class GroupReader implements Subscriber.Handler {
     public void onFellBehind(long position) {
         wasLive = false;
         for (GroupMember member : members()) {
-            if (member.slot >= 0) {
+            if (isServed(member)) {
                 tellBehind(member);
-            } else if (member.isLive && isServed(member)) {
+            } else if (isHere(member) && member.place.isLive) {
                 // Its own next message may be fresh, and need not wait for a reader that is late.
                 leave(member, null);
             }
@@ -282,7 +428,7 @@ final class GroupReader implements Subscriber.Handler {
         long end = subscriber.position();
         admitUpTo(end);
         passed = end;
-        if (slots.ofBlocks.length == 0 || awaitsTime) {
+        if (slots.ofBlocks.length == 0) {
             return;
         }
         block.wrap(buffer, offset, length, subscriber.cursor.history());
@@ -291,8 +437,13 @@ final class GroupReader implements Subscriber.Handler {
         boolean _ = checkTick();
         for (int slot : slots.ofBlocks) {
             GroupMember member = slots.members[slot];
-            if (isServed(member) && member.position < end) {
-                block.startAt(member.position);
+            if (!isServed(member) || member.place.position >= end) {
+                continue;
+            }
+            if (member.place.awaitsTime()) {
+                member.place.position = end;
+            } else {
+                block.startAt(member.place.position);
                 deliverBlock(member);
             }
         }
@@ -307,42 +458,38 @@ final class GroupReader implements Subscriber.Handler {
             if (block.messages() > 0) {
                 member.mark.set(block.lastEntry);
             }
-            member.position = block.nextPosition();
+            member.place.position = block.nextPosition();
             endTurn(
                     member,
                     turns.call(member, (handler, given) -> ((GroupMember.BlockHandler) handler).onBlock(given), block));
         }
     }
 
-    /** The reader is about to hand over the entry at that position. */
-    private void reach(long position) {
-        if (position >= nextAdmission) {
-            admitUpTo(position);
-        }
-        passed = position;
-        if (awaitsTime) {
-            awaitsTime = false;
-            Arrays.stream(slots.ofBlocks).forEach(slot -> slots.members[slot].position = position);
-        }
+    /** The reader is about to hand over the entry at that position, which has that stamp. */
+    private void admitFor(long position, long timeNs) {
+        admitUpTo(position);
+        slots.reachTime(timeNs, position);
     }
 
     private void admitUpTo(long position) {
-        while (!waiting.isEmpty() && waiting.peek().position <= position) {
+        while (!waiting.isEmpty() && waiting.peek().place.position <= position) {
             GroupMember member = waiting.peek();
-            if (member.position == GroupMember.UNPLACED
-                    || subscriber.cursor.history().offsetOf(member.position) >= 0) {
+            if (!member.place.isFound() || subscriber.cursor.history().offsetOf(member.place.position) >= 0) {
                 admit(waiting.remove());
             } else {
                 leave(member, null);
             }
         }
-        nextAdmission = waiting.isEmpty() ? Long.MAX_VALUE : waiting.peek().position;
+        long nextPosition = waiting.isEmpty() ? Long.MAX_VALUE : waiting.peek().place.position;
+        nextAdmission = slots.early.isEmpty() ? nextPosition : position;
     }
 
     private void admit(GroupMember member) {
-        member.position = member.position == GroupMember.UNPLACED ? passed : member.position;
-        member.streamId = subscriber.streamId();
+        member.place.position = member.place.isFound() ? member.place.position : passed;
+        member.place.streamId = subscriber.streamId();
+        member.account = new SlowMemberDetector.Account();
         slots.add(member);
+        member.enter(State.SERVED, this);
         matchSource(member);
         matchLiveness(member);
     }
@@ -354,31 +501,38 @@ final class GroupReader implements Subscriber.Handler {
     }
 
     private void matchLiveness(GroupMember member) {
-        if (!isServed(member) || member.slot < 0) {
+        if (!isServed(member)) {
             return;
         }
         if (subscriber.isLive()) {
-            member.isLive = true;
+            member.place.isLive = true;
             if (member.isBehind) {
                 member.isBehind = false;
                 call(member, handler -> handler.onCaughtUp(member.position()));
             }
-        } else if (member.isLive) {
+        } else if (member.place.isLive) {
             tellBehind(member);
         }
     }
 
     private void tellBehind(GroupMember member) {
         if (isServed(member) && !member.isBehind) {
-            member.isLive = false;
+            member.place.isLive = false;
             member.isBehind = true;
             call(member, handler -> handler.onFellBehind(member.position()));
         }
     }
 
+    /** A member that has been told of a loss has a source again only once it is served. */
     private void matchSource(GroupMember member) {
-        if (isServed(member) && member.lacksSource != subscriber.lacksSource()) {
-            member.lacksSource = subscriber.lacksSource();
+        if (subscriber.lacksSource() || isServed(member)) {
+            tellOfSource(member, subscriber.lacksSource());
+        }
+    }
+
+    private void tellOfSource(GroupMember member, boolean isLost) {
+        if (isHere(member) && member.lacksSource != isLost) {
+            member.lacksSource = isLost;
             call(member, handler -> {
                 if (member.lacksSource) {
                     handler.onSourceLost(member.position());
@@ -391,7 +545,7 @@ final class GroupReader implements Subscriber.Handler {
 
     /** For all but messages and blocks, whose calls must not allocate. */
     private void call(GroupMember member, Consumer<GroupMember.Handler> action) {
-        if (isServed(member)) {
+        if (isHere(member)) {
             endTurn(member, turns.call(member, (handler, given) -> given.accept(handler), action));
         }
     }
@@ -400,19 +554,29 @@ final class GroupReader implements Subscriber.Handler {
      * Any call of a handler may have closed that member, or let another thread take it over. One that is found closed leaves here and
      * now, so that once anything has been withheld from it, nothing later can reach it.
      */
-    private boolean isServed(GroupMember member) {
+    private boolean isHere(GroupMember member) {
         if (member != null && member.reader == this && member.isClosed) {
             leave(member, null);
         }
         return member != null && member.reader == this;
     }
 
+    private boolean isServed(GroupMember member) {
+        return isHere(member) && member.state == State.SERVED;
+    }
+
     private void endTurn(GroupMember member, Throwable thrown) {
         if (thrown != null) {
             leave(member, GroupMember.asFailure(thrown));
         }
-        if (checkTick() && isServed(member)) {
-            slowMembers.onTick(member, passed, slots.count + waiting.size() > 1);
+        long tickBefore = seenTick;
+        boolean hasNeighbours = slots.count + waiting.size() > 1;
+        if (checkTick()
+                && isServed(member)
+                && !member.isAside
+                && slowMembers.charge(member.account, seenTick - tickBefore, passed, hasNeighbours)) {
+            member.wantsAside = true;
+            flag(member);
         }
         attendToFlagged();
     }
@@ -422,8 +586,9 @@ final class GroupReader implements Subscriber.Handler {
             hasFlagged = false;
             for (GroupMember member; (member = flagged.poll()) != null; ) {
                 if (member.reader == this && (member.isClosed || member.wantsAside)) {
-                    member.isAside |= member.wantsAside;
-                    member.wantsAside = false;
+                    if (member.wantsAside) {
+                        member.setAside(context.clock.nanoTime());
+                    }
                     leave(member, null);
                 }
             }
@@ -450,7 +615,9 @@ final class GroupReader implements Subscriber.Handler {
     /** @param failure null if it is to go on elsewhere */
     void leave(GroupMember member, RuntimeException failure) {
         remove(member);
-        member.failure = failure;
-        onLeft.accept(member);
+        if (failure != null || member.isClosed) {
+            member.end(failure);
+        }
+        context.onLeft.accept(member);
     }
 }

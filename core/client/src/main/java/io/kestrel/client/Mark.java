@@ -15,7 +15,7 @@ record Mark(long[] words, int at) {
     private static final int WRITTEN = 3;
 
     static Mark unset() {
-        return new Mark(new long[] {GroupMember.UNPLACED, 0, 0, GroupMember.UNPLACED}, 0);
+        return new Mark(new long[] {MemberPlace.UNPLACED, 0, 0, MemberPlace.UNPLACED}, 0);
     }
 
     /** The handler is about to be given the entry with that bookmark. */

@@ -2,6 +2,9 @@ package io.kestrel.client;
 
 import io.kestrel.log.FilterTable;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * The members that a {@link GroupReader} has admitted, by slot. What a delivery needs of them is in arrays, as hundreds of
@@ -11,9 +14,13 @@ final class MemberSlots {
     /** Has the members that take some of the messages. */
     final FilterTable table = new FilterTable();
 
+    /** The members whose starting times have yet to come. They move with the reader, and are given no entry. */
+    final Queue<GroupMember> early = new PriorityQueue<>(Comparator.comparingLong(member -> member.place.notBeforeNs));
+
     /** Null for a free slot. */
     GroupMember[] members = {};
 
+    /** Null too for a member that is {@link #early}. */
     GroupMember.Handler[] handlers = {};
     /** Each member's {@link Mark}. */
     long[] marks = {};
@@ -30,7 +37,11 @@ final class MemberSlots {
                 : Arrays.asList(members).indexOf(null);
         slot = slot < 0 ? grow() : slot;
         members[slot] = member;
-        handlers[slot] = member.handler;
+        if (member.place.awaitsTime()) {
+            early.add(member);
+        } else {
+            handlers[slot] = member.handler;
+        }
         member.slot = slot;
         member.mark = member.mark.copyTo(marks, slot * Mark.WORDS);
         count++;
@@ -43,8 +54,20 @@ final class MemberSlots {
         }
     }
 
+    /** The entry at that position, which is about to be handed over, has that stamp. */
+    void reachTime(long timeNs, long position) {
+        while (!early.isEmpty() && early.peek().place.notBeforeNs <= timeNs) {
+            GroupMember member = early.remove();
+            member.place.onTimeReached(position);
+            handlers[member.slot] = member.handler;
+        }
+    }
+
     void remove(GroupMember member) {
         int slot = member.slot;
+        if (member.place.awaitsTime()) {
+            early.remove(member);
+        }
         if (member.blockHandler != null) {
             ofBlocks = without(ofBlocks, slot);
         } else if (member.filter.passesAllMessages()) {

@@ -1,52 +1,80 @@
 package io.kestrel.client;
 
-import java.util.Arrays;
-import java.util.Objects;
-
 /**
- * Finds the member that holds up the others of a {@link GroupReader}. As in a sampling profiler, the kernel's tick shows who takes the
- * time, so no call of a handler needs a clock of its own. A member is blamed only while the reader loses ground or crawls.
+ * Finds the members that hold up the others of a {@link GroupReader}. As in a sampling profiler, the kernel's tick shows who takes the time,
+ * so no call of a handler needs a clock of its own: a member is charged all the time by which the tick has moved during its call. Each is
+ * judged over its own last few charges, by its cost for a byte of the stream, so it does not matter how many others are as slow.
  */
 final class SlowMemberDetector {
-    /** A member is slow if it is blamed at so many of {@link #TICKS_PER_WINDOW} ticks. */
-    private static final int STRIKES = 4;
+    /** What one member has been charged since the reader was as these fields say. */
+    static final class Account {
+        private int charges;
+        private long chargedNs;
+        private long allChargedNs;
+        private long passed;
+        private long lagNs;
+    }
 
-    private static final int TICKS_PER_WINDOW = 16;
-    /** A replay crawls if its handlers take a tick for less. With a tick of 4 ms, that is about the stream's peak. */
-    private static final int REPLAY_BYTES_PER_TICK = 1 << 20;
+    /** A pause of the process is charged to whoever was running, so a few charges prove nothing. */
+    private static final int MIN_CHARGES = 4;
+    /** Twice what a reader of its own costs. Moving a member that is cheaper would only add to the load. */
+    private static final double WORTH_A_READER_NS_PER_BYTE = 0.5;
+    /** A replay whose handlers take this long cannot keep the stream's peak. */
+    private static final double CRAWLING_NS_PER_BYTE = 4;
+    /** A replay loses no ground by which to tell when enough have left. So of many equals, only those leave that take tens of microseconds for a message. */
+    private static final double CRAWLING_ALONE_NS_PER_BYTE = 256;
+
+    private static final int LEAST_SHARE = 16;
 
     final long harmfulLagNs;
 
     private final Subscriber subscriber;
-    private final MemberSlots slots;
     /** A fast stream may leave memory well before it is stale. */
     private final long harmfulLagBytes;
 
-    private int ticks;
-    private long lagAtTickNs;
-    private long passedAtTick;
+    private long chargedNs;
 
-    SlowMemberDetector(Subscriber subscriber, MemberSlots slots, Cluster cluster) {
+    SlowMemberDetector(Subscriber subscriber, Cluster cluster) {
         this.subscriber = subscriber;
-        this.slots = slots;
         this.harmfulLagNs = SubscriberGroup.harmfulLagNs(cluster);
         this.harmfulLagBytes = cluster.settings().segmentBytes() / 2;
     }
 
-    /** A tick has come during that member's turn, when the reader had passed that position. A member that proves slow steps aside. */
-    void onTick(GroupMember member, long passed, boolean hasNeighbours) {
-        if (++ticks % TICKS_PER_WINDOW == 0) {
-            Arrays.stream(slots.members).filter(Objects::nonNull).forEach(each -> each.strikes = 0);
-        }
+    /**
+     * The tick has moved by so much during a member's call, when the reader had passed that position. Returns whether the member must be set aside.
+     * The tick follows the wall clock, which may step.
+     */
+    boolean charge(Account account, long tickNs, long passed, boolean hasNeighbours) {
+        long costNs = Math.clamp(tickNs, 0, harmfulLagNs);
         long lagNs = subscriber.lagNs();
-        boolean isHarmful = subscriber.isLive()
-                ? lagNs > lagAtTickNs && (lagNs > harmfulLagNs || subscriber.lagBytes() > harmfulLagBytes)
-                : passed - passedAtTick < REPLAY_BYTES_PER_TICK && hasNeighbours;
-        lagAtTickNs = lagNs;
-        passedAtTick = passed;
-        if (isHarmful && ++member.strikes >= STRIKES) {
-            member.strikes = 0;
-            member.stepAside();
+        chargedNs += costNs;
+        if (account.charges++ == 0) {
+            open(account, passed, lagNs);
+            return false;
         }
+        account.chargedNs += costNs;
+        if (account.charges < MIN_CHARGES) {
+            return false;
+        }
+        double bytes = Math.max(1, passed - account.passed);
+        double ownCost = account.chargedNs / bytes;
+        double allCost = (chargedNs - account.allChargedNs) / bytes;
+        boolean isWorthAReader = ownCost >= WORTH_A_READER_NS_PER_BYTE;
+        boolean losesGround = (subscriber.isLive() || subscriber.cursor.isBehind()) && lagNs > account.lagNs;
+        if (!isWorthAReader || !losesGround) {
+            open(account, passed, lagNs);
+        }
+        boolean isLate = lagNs > harmfulLagNs || subscriber.lagBytes() > harmfulLagBytes;
+        boolean crawls = ownCost >= CRAWLING_ALONE_NS_PER_BYTE
+                || (allCost >= CRAWLING_NS_PER_BYTE && LEAST_SHARE * ownCost >= allCost);
+        return isWorthAReader && ((losesGround && isLate) || (crawls && hasNeighbours && !subscriber.isLive()));
+    }
+
+    private void open(Account account, long passed, long lagNs) {
+        account.charges = 1;
+        account.chargedNs = 0;
+        account.allChargedNs = chargedNs;
+        account.passed = passed;
+        account.lagNs = lagNs;
     }
 }

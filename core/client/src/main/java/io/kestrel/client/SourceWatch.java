@@ -2,19 +2,33 @@ package io.kestrel.client;
 
 import io.kestrel.client.status.StatusClient;
 import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
 
-/** Tells a {@link Subscriber}'s handler when it has no current source that supplies its place, as that would otherwise look like a quiet stream. */
+/**
+ * Tells a {@link Subscriber}'s handler when its place stands still although the stream may have gone on, as that would otherwise look like a
+ * quiet stream. Two things end such a wait: the place moves, or the reader has all that its source has, and a majority has just confirmed that
+ * source's end. A lease will not do for the second, as it lasts for four election timeouts.
+ */
 final class SourceWatch implements AutoCloseable {
     /** No source is asked between two polls, so a gap between them counts for at most this part of the limit. */
     private static final int STEPS_PER_LIMIT = 4;
+    /** A leader is confirmed at least every 50 ms, and each hop passes that on at its own pace. */
+    private static final long CONFIRMATION_GAP_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final SubscriberSources sources;
+    private final SubscriberPlace place;
     private final Cursor cursor;
     private final long limitNs;
 
     private long offset = -1;
     /** Reading up to here repeats what an earlier subscriber has read, and so shows no source. */
     private long repeatedEnd = -1;
+    /** The most that any source has sent, which may be a part of a batch, or lie before the subscriber's position. */
+    private long received;
+
+    private long confirmedNs = Long.MIN_VALUE;
+    /** Until then no later confirmation is due. The time runs from its arrival, so a long path does not use it up. */
+    private long vouchedUntilNs = Long.MIN_VALUE;
 
     private long lookedNs;
     private long waitedNs;
@@ -22,7 +36,8 @@ final class SourceWatch implements AutoCloseable {
     /** Asks for the members while a subscriber that is tied to some nodes has no source; otherwise null. */
     private StatusClient statusClient;
 
-    SourceWatch(SubscriberSources sources, long limitNs) {
+    SourceWatch(SubscriberSources sources, SubscriberPlace place, long limitNs) {
+        this.place = place;
         this.sources = sources;
         this.cursor = sources.cursor;
         this.limitNs = limitNs;
@@ -49,17 +64,16 @@ final class SourceWatch implements AutoCloseable {
     /**
      * Called at the end of each poll.
      *
+     * @param isRiding it waits for a sweep, which has deadlines of its own
      * @throws KestrelException if every node that it may use has left the cluster
      */
-    void poll(Subscriber.Handler handler, boolean isLocated, long nowNs) {
+    void poll(Subscriber.Handler handler, boolean isRiding, long nowNs) {
+        boolean isVouchedFor = checkIsVouchedFor(nowNs);
+        boolean isOwed = place.isFound() ? checkIsOwedBytes() : !place.startsLive();
         boolean hasAdvanced = cursor.offset() != offset && cursor.offset() > repeatedEnd;
-        boolean isServed =
-                hasAdvanced || (sources.isCurrent(nowNs) && !sources.isUnsupplied() && !sources.isOwedBytes());
-        // The wait for the verdict on an expiry is no outage.
-        boolean awaitsVerdict = !isServed
-                && sources.isUnsupplied()
-                && sources.upstream().diagnosis().seemsExpired();
-        long stepNs = awaitsVerdict ? 0 : Math.min(nowNs - lookedNs, limitNs / STEPS_PER_LIMIT);
+        boolean isServed = hasAdvanced || (isVouchedFor && !isOwed && !sources.isUnsupplied());
+        boolean isNoOutage = !isServed && ((isRiding && isVouchedFor) || sources.awaitsVerdict());
+        long stepNs = isNoOutage ? 0 : Math.min(nowNs - lookedNs, limitNs / STEPS_PER_LIMIT);
         waitedNs = isServed ? 0 : waitedNs + stepNs;
         offset = cursor.offset();
         lookedNs = nowNs;
@@ -67,7 +81,7 @@ final class SourceWatch implements AutoCloseable {
             lacksSource = false;
             close();
             handler.onSourceFound(cursor.position());
-        } else if (lacksSource && isLocated && sources.isTiedToNodes()) {
+        } else if (lacksSource && place.isFound() && sources.isTiedToNodes()) {
             requireMember();
         } else if (!lacksSource && waitedNs >= limitNs) {
             lacksSource = true;
@@ -81,6 +95,26 @@ final class SourceWatch implements AutoCloseable {
             statusClient.close();
             statusClient = null;
         }
+    }
+
+    private boolean checkIsVouchedFor(long nowNs) {
+        long latestNs = Math.min(nowNs, sources.confirmedNs());
+        if (latestNs > confirmedNs) {
+            confirmedNs = latestNs;
+            vouchedUntilNs = nowNs + CONFIRMATION_GAP_NS;
+        }
+        return nowNs < vouchedUntilNs && sources.isCurrent(nowNs);
+    }
+
+    /** A replay may have to fetch much before its place moves, so whatever arrives counts for it. */
+    private boolean checkIsOwedBytes() {
+        if (!sources.isOwedBytes()) {
+            return false;
+        }
+        long before = received;
+        received = Math.max(
+                Math.max(received, sources.chain.position()), sources.upstream().received());
+        return cursor.isLive() || received == before || before == 0;
     }
 
     private void requireMember() {

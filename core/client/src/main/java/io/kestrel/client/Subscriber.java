@@ -56,7 +56,7 @@ public final class Subscriber implements AutoCloseable {
 
         /**
          * For {@code behind_after}, nothing has come, and no source has both been in touch with a leader and had this subscriber's place,
-         * or a live subscriber's source speaks of more than arrives.
+         * or its source speaks of more than arrives.
          * The subscriber keeps trying, and {@link Subscriber#whyNoSource} has the reason. The position means nothing until it {@linkplain Subscriber#isLocated is located}.
          */
         default void onSourceLost(long position) {}
@@ -123,7 +123,7 @@ public final class Subscriber implements AutoCloseable {
         this.sources = new SubscriberSources(host, network, cluster, key, options, cursor, ring);
         this.local = sources.local;
         this.place = new SubscriberPlace(from, sources, clock);
-        this.sourceWatch = new SourceWatch(sources, behindAfterNs);
+        this.sourceWatch = new SourceWatch(sources, place, behindAfterNs);
         this.reader = new BatchReader(sources, place, tick, createdNs);
     }
 
@@ -198,11 +198,11 @@ public final class Subscriber implements AutoCloseable {
             sources.keepInTouch(pauses.sincePollNs(nowNs), nowNs);
             work = reader.pollMemory(handler, nowNs);
         } else {
-            work = reader.pollUpstream(handler, nowNs);
+            work = sources.pollSuccessor(nowNs) ? 1 : reader.pollUpstream(handler, nowNs);
         }
         reader.endPoll(work, nowNs);
         if (!cursor.isClosed()) {
-            sourceWatch.poll(handler, place.isFound(), nowNs);
+            sourceWatch.poll(handler, reader.isRiding(), nowNs);
         }
         boolean needsAnswer = !cursor.isLive()
                 && backlog.isPause(pauses.sincePollNs(nowNs))

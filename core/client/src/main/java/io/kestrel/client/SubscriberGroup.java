@@ -1,25 +1,22 @@
 package io.kestrel.client;
 
+import io.kestrel.client.MemberQueue.Rank;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
-import io.kestrel.log.History;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.agrona.concurrent.NanoClock;
 
 /**
  * Many subscribers on one thread, which share one copy of the stream and its check. A member with a filter costs only its own messages. The caller
@@ -37,33 +34,22 @@ import org.agrona.concurrent.NanoClock;
  *
  * <p>Members that arrive with the same place get a {@link Subscriber}, which finds and checks that place. Readers then merge:
  * the members of one move to another that is not ahead of them. So late members end up on one replay, and that on the live reader.
- * See journal/groups.md.
+ * See journal/groups.md, and {@link GroupMember.State} for how long a member may wait.
  */
 public final class SubscriberGroup implements AutoCloseable {
-    /** Each holds a socket and a stride of memory. */
-    private static final int MAX_SEARCHES = 16;
-    /** For so long a late member may be made to wait for an earlier one. After that it only goes forward, so that no arrivals can starve it. */
-    private static final long GATHERING_NS = TimeUnit.SECONDS.toNanos(2);
-    /** It waits only for a replay that is at most some seconds of reading behind it, and not many times its own way to the end. */
-    private static final long GATHERING_BYTES = 4L << 30;
-
-    private static final int GATHERING_RATIO = 8;
-    /** Readers that are so close have met. A live reader that is further from the end leaves no time to replays. */
-    private static final long NEAR_BYTES = 1 << 20;
-
     private static final long TIDYING_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
     /** A member that has been set aside returns once it is live, but no sooner than this. */
     private static final long ASIDE_NS = TimeUnit.SECONDS.toNanos(5);
+    /** The members that are overdue on one replay go to at most so many new ones. Those that still wait there are split again. */
+    private static final int SPLIT_WAYS = 4;
 
-    /** What members have in common that start on one reader. Each that is set aside has its own. */
-    private sealed interface Start {}
-
-    private record Search(From from, Bookmark bookmark, GroupMember aside) implements Start {}
-
-    /** For members that have been on another reader, and so need no search. */
-    private record Move(long streamId, History history, long stride, boolean isLive, GroupMember aside)
-            implements Start {}
+    /**
+     * What the groups of a {@link SubscriptionGroup}'s threads have in common.
+     *
+     * @param elsewhere takes the members that need another reader; null to keep them in this group
+     */
+    record Family(long trustedRelay, AtomicLong pass, Runnable clearInterrupt, Consumer<GroupMember> elsewhere) {}
 
     final Turns turns;
 
@@ -74,48 +60,48 @@ public final class SubscriberGroup implements AutoCloseable {
     private final Subscriber.Options options;
     private final long trustedRelay;
     private final Consumer<GroupMember> elsewhere;
-    private final long harmfulLagNs;
-    private final NanoClock tick;
+    private final GroupReader.Context context;
     private final CloseGuard guard;
 
     private final Queue<GroupMember> arrivals = new ConcurrentLinkedQueue<>();
-    private final Map<Start, List<GroupMember>> unstarted = new LinkedHashMap<>();
-    /** Oldest first. */
-    private final List<GroupReader> readers = new ArrayList<>();
-
+    private final MemberQueue queue;
+    private final GroupReaders readers;
     private final Queue<GroupMember> failed = new ArrayDeque<>();
     private final Queue<Ring> spareRings = new ArrayDeque<>();
 
-    private int backgroundTurn;
     private long tidyDueNs = Long.MIN_VALUE;
+    private long reviewDueNs = Long.MIN_VALUE;
+    /** Once for each review, so that live members which take all the time cannot starve the others. */
+    private boolean owesReplaysATurn;
+
+    private int evacuations;
     private boolean isPolling;
     private volatile boolean isClosed;
 
-    /** The options' filter is not used, as each member has its own. */
+    /** The options' filter is not used, as each member has its own. The thread that polls is the caller's, and so are its interrupts. */
     public SubscriberGroup(Host host, Network network, Cluster cluster, Key key, Subscriber.Options options) {
-        this(host, network, cluster, key, options, 0, new Turns(() -> {}), null);
+        this(host, network, cluster, key, options, new Family(0, new AtomicLong(), () -> {}, null));
     }
 
-    /** @param elsewhere takes the members that need another reader; null to keep them in this group */
-    SubscriberGroup(
-            Host host,
-            Network network,
-            Cluster cluster,
-            Key key,
-            Subscriber.Options options,
-            long trustedRelay,
-            Turns turns,
-            Consumer<GroupMember> elsewhere) {
+    SubscriberGroup(Host host, Network network, Cluster cluster, Key key, Subscriber.Options options, Family family) {
         this.host = host;
         this.network = network;
         this.cluster = cluster;
         this.key = key;
         this.options = options;
-        this.trustedRelay = trustedRelay;
-        this.turns = turns;
-        this.elsewhere = elsewhere == null ? this::accept : elsewhere;
-        this.harmfulLagNs = harmfulLagNs(cluster);
-        this.tick = host.ticks().get();
+        this.trustedRelay = family.trustedRelay;
+        this.turns = new Turns(family.clearInterrupt);
+        this.elsewhere = family.elsewhere == null ? this::accept : family.elsewhere;
+        this.context = new GroupReader.Context(
+                cluster,
+                host.clock(),
+                host.ticks().get(),
+                turns,
+                family.pass,
+                filter -> readable(filter, From.LIVE),
+                this::onLeft);
+        this.queue = new MemberQueue(cluster.settings().geometry());
+        this.readers = new GroupReaders(cluster, reader -> spareRings.add(reader.subscriber.sources.ring));
         this.guard = network.closeGuard(this::release);
     }
 
@@ -151,15 +137,15 @@ public final class SubscriberGroup implements AutoCloseable {
     /** How long the owner may sleep in {@link Network#await}. */
     public long patienceNs() {
         long patienceNs = MAX_SLEEP_NS;
-        for (int i = 0; i < readers.size(); i++) {
-            patienceNs = Math.min(patienceNs, readers.get(i).subscriber.patienceNs());
+        for (int i = 0; i < readers.all.size(); i++) {
+            patienceNs = Math.min(patienceNs, readers.all.get(i).subscriber.patienceNs());
         }
         return patienceNs;
     }
 
     /** How many copies of the stream it is reading. That is one while all its members keep up. */
     public int readers() {
-        return readers.size();
+        return readers.all.size();
     }
 
     /** Closes every member too. Any thread may call this, as with {@link Subscriber#close}. */
@@ -174,7 +160,7 @@ public final class SubscriberGroup implements AutoCloseable {
     }
 
     boolean isEmpty() {
-        return readers.isEmpty() && arrivals.isEmpty() && unstarted.isEmpty() && failed.isEmpty();
+        return readers.all.isEmpty() && arrivals.isEmpty() && queue.isEmpty() && failed.isEmpty();
     }
 
     /** For any thread. */
@@ -187,27 +173,34 @@ public final class SubscriberGroup implements AutoCloseable {
         if (isClosed) {
             throw new IllegalStateException("This group is closed.");
         }
-        GroupMember member = new GroupMember(from, bookmark, readable(filter, from), handler);
+        GroupMember member = new GroupMember(
+                new MemberPlace(from, bookmark),
+                readable(filter, from),
+                handler,
+                host.clock().nanoTime());
         accept(member);
         return member;
     }
 
     /** For another thread, {@linkplain Turns#runDuring during} a call: sets that member aside here, and sends all the others elsewhere. */
     void evacuate(GroupMember callee) {
-        for (GroupReader reader : readers) {
-            for (GroupMember member : reader.members()) {
-                if (member == callee) {
-                    member.isAside = true;
-                    reader.isAside = true;
-                    reader.sinceNs = host.clock().nanoTime();
-                } else {
-                    reader.leave(member, null);
-                }
-            }
+        evacuations++;
+        callee.setAside(host.clock().nanoTime());
+        for (GroupReader reader : readers.all) {
+            reader.isAside = true;
+            reader.members().stream().filter(member -> member != callee).forEach(member -> reader.leave(member, null));
         }
         takeArrivals();
-        unstarted.values().forEach(members -> members.forEach(elsewhere));
-        unstarted.clear();
+        queue.dropEnded();
+        for (GroupMember member : queue.drain()) {
+            if (member == callee) {
+                queue.add(member);
+            } else {
+                elsewhere.accept(member);
+            }
+        }
+        failed.forEach(elsewhere);
+        failed.clear();
     }
 
     private int pollGuarded() {
@@ -216,14 +209,15 @@ public final class SubscriberGroup implements AutoCloseable {
         }
         isPolling = true;
         try {
-            int work = startReaders() + pollReaders();
+            int work = startReaders() + readers.poll(owesReplaysATurn);
+            long nowNs = host.clock().nanoTime();
+            review(nowNs);
             if (!isClosed) {
-                long nowNs = host.clock().nanoTime();
                 boolean isTidying = nowNs >= tidyDueNs;
                 if (isTidying) {
                     tidy(nowNs);
                 }
-                work += merge(isTidying, nowNs);
+                work += readers.merge(isTidying, nowNs);
             }
             return work + reportFailures() + (arrivals.isEmpty() ? 0 : 1);
         } finally {
@@ -233,17 +227,12 @@ public final class SubscriberGroup implements AutoCloseable {
 
     private void takeArrivals() {
         for (GroupMember member; (member = arrivals.poll()) != null; ) {
-            unstarted.computeIfAbsent(startOf(member), _ -> new ArrayList<>()).add(member);
+            if (member.failure != null) {
+                failed.add(member);
+            } else {
+                queue.add(member);
+            }
         }
-    }
-
-    private Start startOf(GroupMember member) {
-        GroupMember aside = member.isAside ? member : null;
-        if (member.position == GroupMember.UNPLACED) {
-            return new Search(member.from, member.resumedFrom, aside);
-        }
-        long stride = cluster.settings().geometry().strideStart(member.history.offsetOf(member.position));
-        return new Move(member.streamId, member.history, stride, member.isLive, aside);
     }
 
     /**
@@ -252,160 +241,134 @@ public final class SubscriberGroup implements AutoCloseable {
      */
     private int startReaders() {
         takeArrivals();
-        if (unstarted.isEmpty()) {
+        if (queue.isEmpty()) {
             return 0;
         }
-        int before = readers.size();
-        long searches = readers.stream()
-                .filter(reader -> !reader.subscriber.isLocated())
-                .count();
-        boolean hasStartedOne = false;
-        for (var each = unstarted.entrySet().iterator(); each.hasNext(); ) {
-            Map.Entry<Start, List<GroupMember>> next = each.next();
-            if (next.getKey() instanceof Search search) {
-                if (hasStartedOne || searches >= (search.from.equals(From.LIVE) ? 2 * MAX_SEARCHES : MAX_SEARCHES)) {
-                    continue;
-                }
-                hasStartedOne = true;
-            }
-            try {
-                startReader(next.getKey(), next.getValue());
-            } catch (RuntimeException | OutOfMemoryError e) {
-                KestrelException why = new KestrelException("The group cannot start a reader: " + e + ".", e);
-                next.getValue().forEach(member -> member.failure = why);
-                failed.addAll(next.getValue());
-            }
-            each.remove();
-        }
-        return readers.size() - before;
-    }
-
-    private void startReader(Start start, List<GroupMember> members) {
-        GroupMember first = Collections.min(members, Comparator.comparingLong(member -> member.position));
-        From from = start instanceof Search ? first.from : From.position(first.position);
-        Ring ring = spareRings.isEmpty() ? Subscriber.newRing(host, cluster) : spareRings.remove();
-        Subscriber subscriber = new Subscriber(host, network, cluster, key, from, options.with(Filter.ALL), ring);
-        subscriber.trustRelay(trustedRelay);
-        if (start instanceof Move move) {
-            subscriber.keepToStream(move.streamId);
-            subscriber.place.goOnFrom(move.history, move.stride, first.position, move.isLive);
-            long reached =
-                    members.stream().mapToLong(member -> member.position).max().orElseThrow();
-            long waitedNs =
-                    members.stream().mapToLong(member -> member.waitedNs).max().orElseThrow();
-            subscriber.sourceWatch.goOnFrom(
-                    move.history.offsetOf(reached), waitedNs, host.clock().nanoTime());
-        } else if (first.resumedFrom != null) {
-            subscriber.place.expect(first.resumedFrom);
-        }
-
-        GroupReader reader = new GroupReader(subscriber, from, turns, tick, cluster, this::onLeft);
-        reader.isAside = first.isAside;
-        reader.sinceNs = host.clock().nanoTime();
-        members.forEach(reader::add);
-        askForUnion(reader);
-        readers.add(reader);
-    }
-
-    /** Strict priority for the live readers. The others take turns in the time that is left, for at most one of the kernel's ticks each. */
-    private int pollReaders() {
-        int work = 0;
-        boolean hasTimeToSpare = true;
-        for (int i = 0; i < readers.size() && !isClosed; i++) {
-            GroupReader reader = readers.get(i);
-            if (reader.isUrgent() && reader.poll() > 0) {
-                work++;
-                hasTimeToSpare &= readers.size() == 1 || reader.subscriber.lagBytes() < NEAR_BYTES;
-            }
-        }
-        for (int i = 0; i < readers.size() && hasTimeToSpare && !isClosed; i++) {
-            backgroundTurn = (backgroundTurn + 1) % readers.size();
-            GroupReader reader = readers.get(backgroundTurn);
-            if (!reader.isUrgent() && reader.poll() > 0) {
-                return work + 1;
-            }
-        }
-        return work;
-    }
-
-    private int merge(boolean isTidying, long nowNs) {
-        int closed = 0;
-        for (int i = readers.size() - 1; i >= 0; i--) {
-            GroupReader reader = readers.get(i);
-            GroupReader target = readers.size() > 1 && reader.mayMerge() ? targetFor(i, isTidying, nowNs) : null;
-            if (target != null) {
-                for (GroupMember member : reader.members()) {
-                    reader.remove(member);
-                    target.add(member);
-                }
-                target.sinceNs = Math.min(target.sinceNs, reader.sinceNs);
-                if (!covers(target.subscriber.sources.filter(), reader.subscriber.sources.filter())) {
-                    askForUnion(target);
+        int started = 0;
+        for (Rank rank : Rank.ALL) {
+            GroupMember next;
+            while ((next = queue.peek(rank)) != null
+                    && readers.makeRoomFor(next, rank, host.clock().nanoTime())) {
+                boolean isSearch = !next.place.isFound();
+                startReader(queue.take(rank), Long.MIN_VALUE);
+                started++;
+                if (isSearch) {
+                    return started;
                 }
             }
-            if (reader.isEmpty()) {
-                readers.remove(i).subscriber.close();
-                spareRings.add(reader.subscriber.sources.ring);
-                closed++;
-            }
         }
-        return closed;
+        return started;
     }
 
-    /**
-     * A live reader joins a live one, and a replay a replay. So only a reader that has itself proved level tells its members so. The newer
-     * of two live ones moves, as it has fewer members. But its source may always trail a little, so now and then the older may move instead.
-     * Nobody waits for a replay that has yet to read anything, as its place may have expired.
-     */
-    private GroupReader targetFor(int index, boolean isTidying, long nowNs) {
-        Subscriber own = readers.get(index).subscriber;
-        boolean isGathering = !own.isLive() && nowNs - readers.get(index).sinceNs < GATHERING_NS;
-        long reachBytes = NEAR_BYTES + (isGathering ? Math.min(GATHERING_BYTES, GATHERING_RATIO * own.lagBytes()) : 0);
-        for (int i = 0; i < (own.isLive() && !isTidying ? index : readers.size()); i++) {
-            Subscriber other = readers.get(i).subscriber;
-            long gapBytes = own.cursor.offset() - other.cursor.offset();
-            if (i != index
-                    && readers.get(i).mayMerge()
-                    && (other.isLive() || other.place.hasBegun())
-                    && gapBytes >= 0
-                    && gapBytes <= reachBytes
-                    && other.isLive() == own.isLive()
-                    && other.lacksSource() == own.lacksSource()
-                    && other.streamId() == own.streamId()
-                    && other.historyStart() == own.historyStart()
-                    && (!own.isLive() || other.lagNs() - own.lagNs() <= harmfulLagNs)) {
-                return readers.get(i);
+    /** @param aloneUntilNs as {@link GroupReader#aloneUntilNs} */
+    private void startReader(List<GroupMember> crowd, long aloneUntilNs) {
+        List<GroupMember> members =
+                crowd.stream().filter(member -> !member.hasEnded()).toList();
+        if (members.isEmpty()) {
+            return;
+        }
+        MemberPlace first = Collections.min(members, Comparator.comparingLong(member -> member.place.position)).place;
+        try {
+            Ring ring = spareRings.isEmpty() ? Subscriber.newRing(host, cluster) : spareRings.remove();
+            Subscriber subscriber =
+                    new Subscriber(host, network, cluster, key, first.from(), options.with(Filter.ALL), ring);
+            subscriber.trustRelay(trustedRelay);
+            first.begin(subscriber, context.pass().get(), cluster.settings().geometry());
+            takeOverWait(subscriber, members);
+            readers.all.add(new GroupReader(context, subscriber, members));
+            readers.all.getLast().aloneUntilNs = aloneUntilNs;
+        } catch (RuntimeException | OutOfMemoryError e) {
+            KestrelException why = new KestrelException("The group cannot start a reader: " + e + ".", e);
+            members.forEach(member -> member.end(why));
+            failed.addAll(members);
+        }
+    }
+
+    /** A member that has been told of a loss must not be told the opposite merely because its reader is new, or reads its stride again. */
+    private void takeOverWait(Subscriber subscriber, List<GroupMember> members) {
+        long strideEnd = cluster.settings().geometry().strideEnd(subscriber.cursor.offset());
+        long reached = 0;
+        long waitedNs = 0;
+        for (GroupMember member : members) {
+            long offset = member.place.isFound() ? member.place.offset() : 0;
+            reached = offset < strideEnd ? Math.max(reached, offset) : reached;
+            waitedNs =
+                    Math.max(waitedNs, member.lacksSource ? cluster.settings().behindAfterNs() : member.place.waitedNs);
+        }
+        subscriber.sourceWatch.goOnFrom(reached, waitedNs, host.clock().nanoTime());
+    }
+
+    /** Acts on the deadlines of the members that are queued or waiting. */
+    private void review(long nowNs) {
+        owesReplaysATurn = nowNs >= reviewDueNs;
+        if (!owesReplaysATurn) {
+            return;
+        }
+        reviewDueNs = nowNs + Math.min(TIDYING_NS, harmfulLagNs(cluster));
+        for (int i = 0; i < readers.all.size() && !isClosed; i++) {
+            GroupReader reader = readers.all.get(i);
+            if (reader.subscriber.lacksSource()
+                    && nowNs - reader.startedNs >= cluster.settings().behindAfterNs()) {
+                reader.releaseThoseAhead(nowNs);
+            } else if (reader.hasWaiting()) {
+                split(reader, reader.tellOverdue(nowNs), nowNs);
             }
         }
-        return null;
+        if (!queue.isEmpty() && !isClosed) {
+            tellQueued(nowNs);
+        }
+    }
+
+    /** Gives those members readers of their own, as far as there is room. Otherwise they go on waiting for that one, which does move. */
+    private void split(GroupReader reader, List<GroupMember> overdue, long nowNs) {
+        int ways = Math.min(Math.min(SPLIT_WAYS, overdue.size()), readers.roomForSplits());
+        for (int way = 0; way < ways; way++) {
+            List<GroupMember> crowd = overdue.subList(way * overdue.size() / ways, (way + 1) * overdue.size() / ways);
+            for (GroupMember member : crowd) {
+                reader.remove(member);
+                member.waitsSinceNs = nowNs;
+            }
+            startReader(crowd, nowNs + GroupMember.PATIENCE_NS);
+        }
+    }
+
+    /** A queue that moves is no outage, so only the deadline counts unless a reader that holds it up is stuck. */
+    private void tellQueued(long nowNs) {
+        queue.dropEnded();
+        boolean isStuck = readers.all.stream().anyMatch(GroupReader::isStuck);
+        int evacuationsBefore = evacuations;
+        for (GroupMember member : queue.members()) {
+            if (evacuations != evacuationsBefore) {
+                return;
+            }
+            long waitedNs = nowNs - member.waitsSinceNs;
+            if (waitedNs >= cluster.settings().behindAfterNs()
+                    && (isStuck || member.isOverdue(nowNs))
+                    && !member.lacksSource
+                    && !member.hasEnded()) {
+                member.lacksSource = true;
+                Throwable thrown = turns.call(member, GroupMember.Handler::onSourceLost, member.position());
+                if (thrown != null) {
+                    member.end(GroupMember.asFailure(thrown));
+                    failed.add(member);
+                }
+            }
+        }
     }
 
     /** Drops the members that were closed, and brings back those that have recovered. */
     private void tidy(long nowNs) {
         tidyDueNs = nowNs + TIDYING_NS;
-        for (GroupReader reader : readers) {
-            boolean hasRecovered = reader.isAside && nowNs - reader.sinceNs > ASIDE_NS && reader.isLevel();
+        for (GroupReader reader : readers.all) {
             for (GroupMember member : reader.members()) {
-                if (member.isClosed || hasRecovered) {
+                if (member.isClosed || (member.isAside && nowNs - member.asideSinceNs > ASIDE_NS && reader.isLevel())) {
                     member.isAside = false;
+                    member.expectsToBlock = false;
                     reader.leave(member, null);
                 }
             }
-            if (reader.hasShrunk && reader.mayMerge()) {
-                askForUnion(reader);
-            }
+            reader.narrowIfDue(nowNs);
         }
-    }
-
-    private void askForUnion(GroupReader reader) {
-        Filter union = Filter.covering(
-                reader.members().stream().map(member -> member.filter).toList());
-        reader.subscriber.sources.askFor(readable(union, From.LIVE));
-        reader.hasShrunk = false;
-    }
-
-    private static boolean covers(Filter wide, Filter narrow) {
-        return wide.covers(narrow) && (wide.passesEvents() || !narrow.passesEvents());
     }
 
     private Filter readable(Filter filter, From from) {
@@ -415,7 +378,7 @@ public final class SubscriberGroup implements AutoCloseable {
     private void onLeft(GroupMember member) {
         if (member.failure != null) {
             failed.add(member);
-        } else if (!member.isClosed) {
+        } else if (!member.hasEnded()) {
             elsewhere.accept(member);
         }
     }
@@ -435,7 +398,8 @@ public final class SubscriberGroup implements AutoCloseable {
 
     private void release() {
         isClosed = true;
-        for (GroupReader reader : readers) {
+        queue.members().forEach(GroupMember::close);
+        for (GroupReader reader : readers.all) {
             reader.members().forEach(GroupMember::close);
             reader.subscriber.close();
         }

@@ -80,9 +80,14 @@ final class SubscriberPlace implements AutoCloseable {
         return start.hasPassedTime();
     }
 
+    /** Whether it waits only for a leader's confirmation, and not for any search of a disk or a store. */
+    boolean startsLive() {
+        return from.kind() == From.Kind.LIVE;
+    }
+
     /** Whether the place has yet to be found, and may not be asked for over UDP. */
     boolean awaitsSharedMemory() {
-        return !isFound() && from.kind() == From.Kind.LIVE && sources.via == Via.SHM;
+        return !isFound() && startsLive() && sources.via == Via.SHM;
     }
 
     /** The start of the stream has moved on between being found and being read. */
@@ -132,7 +137,7 @@ final class SubscriberPlace implements AutoCloseable {
 
     /** Called until the place is found. Returns 0 if there was nothing to do. */
     int poll(long nowNs) {
-        boolean isLive = from.kind() == From.Kind.LIVE;
+        boolean isLive = startsLive();
         if (isLive && (local.terms() != null || local.tryAttach(-1, false, nowNs))) {
             return pollMemory(nowNs);
         }

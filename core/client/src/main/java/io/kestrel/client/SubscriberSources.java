@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -46,7 +47,14 @@ final class SubscriberSources implements AutoCloseable {
     private final Supplier<Upstream> upstreams;
     private final Supplier<FeedChoice> choices;
 
+    /** What the present source passes. It becomes {@link #wanted} as soon as that costs no pause. */
     private Filter filter;
+
+    private Filter wanted;
+    /** Null unless the filter is being changed over UDP. */
+    private UpstreamSuccessor successor;
+
+    private long successorDueNs = Long.MIN_VALUE;
     private FeedChoice feeds;
 
     /** The version of the list of members from which {@link #feeds} were chosen. */
@@ -78,6 +86,7 @@ final class SubscriberSources implements AutoCloseable {
         this.standstillNs = 4 * cluster.settings().backgroundTickNs();
         this.via = options.via();
         this.filter = options.filter();
+        this.wanted = filter;
         this.upstreams = () -> new Upstream(
                 host,
                 network,
@@ -116,6 +125,7 @@ final class SubscriberSources implements AutoCloseable {
     }
 
     void keepToHistory(long id) {
+        dropSuccessor();
         local.keepTo(id);
         if (upstream != null) {
             upstream.keepTo(id);
@@ -126,12 +136,86 @@ final class SubscriberSources implements AutoCloseable {
         return filter;
     }
 
-    /** A session keeps its filter, so this ends the present one. The next begins at the end of the last batch that was read. */
-    void askFor(Filter wanted) {
-        if (!wanted.equals(filter) && !(wanted.passesAllMessages() && filter.passesAllMessages())) {
+    Filter wanted() {
+        return wanted;
+    }
+
+    /** Between two batches. A session that serves is replaced only by {@link #pollSuccessor}. */
+    void askFor(Filter newFilter) {
+        wanted = newFilter;
+        if (successor == null && wanted.passesAllMessages() && filter.passesAllMessages()) {
+            filter = wanted;
+        } else if (!wanted.equals(filter) && (upstream == null || local.terms() != null)) {
             stopUpstream();
         }
-        filter = wanted;
+    }
+
+    /** Whether what that filter passes is supplied now, and will be after any change that is under way. */
+    boolean keepsSupplying(Filter needed) {
+        return covers(filter, needed)
+                && covers(wanted, needed)
+                && (successor == null || covers(successor.filter, needed));
+    }
+
+    static boolean covers(Filter wide, Filter narrow) {
+        return wide.covers(narrow) && (wide.passesEvents() || !narrow.passesEvents());
+    }
+
+    /** For a reader over UDP, between two batches. Returns whether its upstream has just been replaced by one with another filter. */
+    boolean pollSuccessor(long nowNs) {
+        if (successor == null) {
+            if (wanted != filter && nowNs >= successorDueNs) {
+                startSuccessor(nowNs);
+            }
+            return false;
+        }
+        if (!successor.poll(upstream, chain.position(), cursor.isLive(), nowNs)) {
+            if (successor.isOverdue(nowNs)) {
+                dropSuccessor();
+            }
+            return false;
+        }
+        upstream.close();
+        upstream = successor.upstream;
+        filter = successor.filter;
+        successor = null;
+        return true;
+    }
+
+    private void startSuccessor(long nowNs) {
+        if (wanted.equals(filter) || (wanted.passesAllMessages() && filter.passesAllMessages())) {
+            filter = wanted;
+            return;
+        }
+        try {
+            successor = new UpstreamSuccessor(newUpstream(wanted), wanted, ring, chain.position(), nowNs);
+        } catch (KestrelException noSocket) {
+            successorDueNs = nowNs + standstillNs;
+        }
+    }
+
+    private void dropSuccessor() {
+        if (successor != null) {
+            successor.upstream.close();
+            successor = null;
+        }
+    }
+
+    /** Before the first poll. */
+    void showPass(long given) {
+        pass = given;
+    }
+
+    /** Leaves its pass there, if it has one, for the other readers of its group. */
+    void sharePass(AtomicLong ofGroup) {
+        long own = pass();
+        if (own != 0 && own != ofGroup.get()) {
+            ofGroup.set(own);
+        }
+    }
+
+    private long pass() {
+        return upstream == null ? pass : upstream.pass();
     }
 
     void trustRelay(long address) {
@@ -164,6 +248,7 @@ final class SubscriberSources implements AutoCloseable {
     public void close() {
         cursor.backlog.leaveSource(cursor.offset());
         local.close();
+        dropSuccessor();
         if (upstream != null) {
             upstream.close();
         }
@@ -179,9 +264,21 @@ final class SubscriberSources implements AutoCloseable {
         return local.terms() == null && upstream != null && upstream.diagnosis().isUnsupplied();
     }
 
-    /** Whether a live reader's source has spoken of more than has arrived. A replay may rightly wait long for its bytes. */
+    /** Whether that is because the place seems to have expired, and the other nodes have yet to have their say. */
+    boolean awaitsVerdict() {
+        return isUnsupplied() && upstream.diagnosis().seemsExpired();
+    }
+
+    /** Whether the source has spoken of more than has arrived. */
     boolean isOwedBytes() {
-        return cursor.isLive() && local.terms() == null && upstream != null && upstream.commit() > chain.position();
+        return local.terms() == null && upstream != null && upstream.commit() > chain.position();
+    }
+
+    /** As {@link io.kestrel.log.TermBuffers#confirmedNs}, of the present source. */
+    long confirmedNs() {
+        return local.terms() != null
+                ? local.terms().confirmedNs()
+                : upstream == null ? Long.MIN_VALUE : upstream.confirmedNs();
     }
 
     /** Whether it may use only the nodes that it has named. */
@@ -208,30 +305,38 @@ final class SubscriberSources implements AutoCloseable {
 
     Upstream openUpstream() {
         if (upstream == null) {
-            try {
-                upstream = upstreams.get();
-            } catch (UncheckedIOException e) {
-                throw new KestrelException(
-                        "This subscriber has no socket (" + e.getCause().getMessage()
-                                + "); mend that, and it goes on when it is next polled.",
-                        e);
-            }
-            if (feeds.mayUseAnyNode()) {
-                upstream.followMembers(directory);
-            }
-            upstream.keepTo(cursor.history().id());
-            upstream.keepToStream(streamId);
-            upstream.showPass(pass);
-            if (!filter.passesAllMessages()) {
-                upstream.askOnlyFor(filter);
-            }
-            upstream.trustRelay(trustedRelay);
+            upstream = newUpstream(filter);
         }
         return upstream;
     }
 
+    private Upstream newUpstream(Filter asked) {
+        Upstream opened;
+        try {
+            opened = upstreams.get();
+        } catch (UncheckedIOException e) {
+            throw new KestrelException(
+                    "This subscriber has no socket (" + e.getCause().getMessage()
+                            + "); mend that, and it goes on when it is next polled.",
+                    e);
+        }
+        if (feeds.mayUseAnyNode()) {
+            opened.followMembers(directory);
+        }
+        opened.keepTo(cursor.history().id());
+        opened.keepToStream(streamId);
+        opened.showPass(pass());
+        if (!asked.passesAllMessages()) {
+            opened.askOnlyFor(asked);
+        }
+        opened.trustRelay(trustedRelay);
+        return opened;
+    }
+
     /** Closed rather than stopped: a socket that nobody reads would keep its thread awake. */
     void stopUpstream() {
+        dropSuccessor();
+        filter = wanted;
         if (upstream != null) {
             pass = upstream.pass();
             upstream.close();

@@ -10,6 +10,7 @@ import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
@@ -46,15 +47,9 @@ public final class SubscriptionGroup implements AutoCloseable {
 
     SubscriptionGroup(Host host, Cluster cluster, Key key, Subscriber.Options options, long trustedRelay) {
         this.host = host;
-        this.groups = network -> new SubscriberGroup(
-                host,
-                network,
-                cluster,
-                key,
-                options,
-                trustedRelay,
-                new Turns(SubscriptionGroup::clearInterrupt),
-                this::place);
+        SubscriberGroup.Family family = new SubscriberGroup.Family(
+                trustedRelay, new AtomicLong(), SubscriptionGroup::clearInterrupt, this::place);
+        this.groups = network -> new SubscriberGroup(host, network, cluster, key, options, family);
         synchronized (this) {
             this.main = startShift();
         }
@@ -72,7 +67,7 @@ public final class SubscriptionGroup implements AutoCloseable {
         return main.group.join(bookmark, filter, handler);
     }
 
-    /** How many threads call handlers at present: one, and one more for each member that is set aside. */
+    /** How many threads call handlers at present: one, and one more for each member that blocks, and for up to 64 that are slow. */
     public int threads() {
         return shifts.size();
     }
@@ -93,9 +88,11 @@ public final class SubscriptionGroup implements AutoCloseable {
         return isClosed;
     }
 
-    /** If the host has no thread to spare, the member is set aside within the main one. */
+    /** Beyond the limit, or if the host has no thread to spare, a slow member is set aside within the main thread, and gets the time that is left. */
     private synchronized void place(GroupMember member) {
-        Shift own = member.isAside ? tryStartShift() : null;
+        Shift own = member.isAside && (member.expectsToBlock || shifts.size() <= GroupReaders.MAX_READERS)
+                ? tryStartShift()
+                : null;
         (own == null ? main : own).group.accept(member);
     }
 

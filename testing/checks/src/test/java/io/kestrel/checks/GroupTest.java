@@ -43,6 +43,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Members of a group are promised what lone subscribers are. Message n has topic n modulo {@link #TOPICS}, and {@code behind_after} is 1 s. The
@@ -408,6 +409,71 @@ class GroupTest {
         Arrays.stream(rig.programs).forEach(Program::resume);
         pollUntil("all are level", () -> members.stream().noneMatch(each -> each.member.isBehind()));
         members.forEach(each -> assertThat(each.notices).containsExactly("source lost", "source found"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 40})
+    void anyNumberOfEquallySlowMembersAreSetAsideAndTheirNeighbourKeepsUp(int count) {
+        open(Via.AUTO);
+        Member quick = join(From.LIVE, Filter.ALL);
+        List<Member> slow = IntStream.range(0, count)
+                .mapToObj(_ -> join(From.LIVE, Filter.ALL))
+                .toList();
+        awaitLocated();
+        slow.forEach(each -> each.onNumber = _ -> rig.world.runFor(120 * MS / count));
+
+        publishInBackground(500, 10 * MS);
+        pollFor(5500 * MS);
+
+        assertThat(quick.numbers).isEqualTo(numbers(1, 500));
+        assertThat(quick.notices).isEmpty();
+        assertThat(quick.member.isAside()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void distantMemberIsServedWithoutAPauseWhileOthersKeepLeavingOrJoining(boolean isJoining) {
+        rig.hosts.forEach(node -> rig.fabric.lengthen(node, remote, 200 * MS));
+        open(Via.UDP);
+        Member steady = join(From.LIVE, Filter.topic(1));
+        List<Member> others = IntStream.range(0, 100)
+                .mapToObj(rank -> join(From.LIVE, Filter.topic(100 + 2 * rank)))
+                .toList();
+        awaitLocated();
+        pollFor(SECOND);
+
+        publishInBackground(6000, 2 * MS);
+        for (int round = 0; round < 100; round++) {
+            if (isJoining) {
+                join(From.LIVE, Filter.topic(1000 + 2 * round));
+            } else {
+                others.get(round).member.close();
+            }
+            pollFor(120 * MS);
+        }
+        pollUntil("all share one reader", () -> steady.numbers.size() == 600 && group.readers() == 1);
+
+        assertThat(steady.numbers).isEqualTo(numbers(1, 6000, 1));
+        assertThat(steady.notices).isEmpty();
+        assertThat(steady.oldestUntoldNs).as("the way takes 100 ms").isLessThan(200 * MS);
+    }
+
+    @Test
+    void memberThatMovesWithoutAMajorityIsLetInWithItsGroupsPass() {
+        publish(3000);
+        rig.hosts.forEach(node -> rig.fabric.throttle(node, remote, 200_000, 64_000));
+        open(Via.UDP);
+        Member moving = join(From.START, Filter.ALL);
+        pollUntil("it has begun", () -> !moving.numbers.isEmpty());
+        int survivor = rig.follower();
+        IntStream.range(0, 3).filter(id -> id != survivor).forEach(id -> rig.programs[id].kill());
+        pollFor(2 * SECOND);
+        assertThat(moving.numbers).hasSizeLessThan(2900);
+
+        moving.member.stepAside();
+        readAll(3000);
+
+        assertThat(moving.numbers).isEqualTo(numbers(1, 3000));
     }
 
     @Test

@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader that its source does not serve must find another, or be told. */
 class UnservedReaderTest implements Subscriber.Handler {
@@ -128,6 +130,42 @@ class UnservedReaderTest implements Subscriber.Handler {
             own.await("it is level again", () -> nextSeq.getAsLong() == 0 && !reader.isBehind());
             assertThat(reader.lastNumber()).isEqualTo(501);
         }
+    }
+
+    @Test
+    void replayThatHearsOfMessagesButGetsNoneIsTold() {
+        sender.publish(500);
+        rig.hosts.forEach(node -> rig.fabric.narrow(node, host, 220));
+
+        Subscriber replay = rig.subscribe(reader, From.number(1), Subscriber.Options.DEFAULTS, this);
+        rig.world.runFor(1200 * MS);
+
+        assertThat(seen).containsExactly("lost");
+        assertThat(replay.whyNoSource()).contains("MTU");
+        rig.hosts.forEach(node -> rig.fabric.narrow(node, host, Integer.MAX_VALUE));
+        rig.await("it has all", () -> seen.size() == 502);
+        assertThat(replay.lacksSource()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readerOfAStarvedRelayIsToldInTimeHoweverLongTheRelaysLeaseIs(boolean sharesItsHost) {
+        Rig own = new Rig(Rig.realisticSettings(Map.of(), SECOND));
+        Sender sender = new Sender(own, own.outside, 1).awaitOpen();
+        Machine relayHost = own.fabric.addMachine();
+        Program program = relayHost.start("relay");
+        long address = relayHost.address(8000);
+        Relay relay = new Relay(program.host(), own.cluster, own.key(Grant.Role.RELAY, 0), address, List.of());
+        relay.workers().forEach(program::run);
+        own.await("the relay is current", relay::isCurrent);
+        Notices notices = new Notices(own, sharesItsHost ? relayHost : own.fabric.addMachine(), address);
+        assertThat(notices.subscriber.lacksSource()).isFalse();
+
+        own.hosts.forEach(node -> own.fabric.narrow(node, relayHost, 300));
+        sender.publish(500);
+        own.world.runFor(1400 * MS);
+
+        assertThat(notices.subscriber.lacksSource()).isTrue();
     }
 
     @Test
