@@ -217,32 +217,59 @@ end:
 
 #elif PART == 4
 /*
- * Two publishers take the ID over from generation 0 only. Any answer may be lost, and the request is then sent again. None may be
- * told that it is fenced while it has the ID, or that it has opened when the other has: RequestProcessor.open and FenceRequest.mayBeOwnFence.
+ * Two programs take the ID over, or resume it, from one saved holder. Any answer may be lost, and so may the relay that asks for a
+ * program; the request is then made again. A program that has opened saves its own holder, and may resume from that. None may displace
+ * a holder other than the one it has saved, be told that it has opened when the other has, or be told that it is fenced while it has the
+ * ID: RequestProcessor.open and OpenRequests.onOvertaken.
  */
-#ifndef RESUMES /* both resume one publisher, and have the same token */
-#define RESUMES 0
+#ifndef GENERATIONS
+#define GENERATIONS 4
 #endif
-#ifndef RECOGNISES /* a request that finds its own token is told that it has opened */
-#define RECOGNISES (!RESUMES)
+#ifndef OWN_NONCE /* a program's token has a nonce of its own, and not one from the holder that both have */
+#define OWN_NONCE 1
+#endif
+#ifndef SAVES_NONCE /* it asks again with the same nonce, through whichever relay */
+#define SAVES_NONCE 1
+#endif
+#ifndef RECOGNISES /* the leader tells a request that finds its own token that it has opened. An earlier release's may not. */
+#define RECOGNISES 1
+#endif
+#ifndef DOUBTS /* a program whose leader cannot tell ends with OPEN_AGAIN */
+#define DOUBTS 1
+#endif
+#ifndef ADOPTS /* it takes any fence that is one generation on for its own */
+#define ADOPTS 0
 #endif
 
-byte holder; /* 0, or the winner's process ID plus 1 */
+#define NOBODY 2
+#define TOKEN (OWN_NONCE -> 1 + _pid + 2 * draws : 1)
 
-active [2] proctype takeOver() {
-    bool wasResent, isOpened;
+byte generation, token, owner = NOBODY;
+
+active [2] proctype program() {
+    byte saved, draws;
+    bool isOpened;
+end:
     do
     :: d_step {
-            isOpened = holder == 0 || (RECOGNISES && (RESUMES || holder == _pid + 1));
-            holder = (holder == 0 -> _pid + 1 : holder)
+            generation < GENERATIONS ->
+            saved = (ADOPTS && generation == saved + 1 -> generation : saved);
+            isOpened = generation == saved || (RECOGNISES && generation == saved + 1 && token == TOKEN);
+            if
+            :: generation == saved ->
+                require(owner != 1 - _pid, "a wrong publisher got in: it displaced its successor\n");
+                generation++; token = TOKEN; owner = _pid
+            :: else
+            fi;
+            require(!isOpened || owner == _pid, "a wrong publisher got in: one that had lost the race\n");
+            require(isOpened || owner != _pid || (DOUBTS && !RECOGNISES), "a wrong publisher was fenced: by its own fence\n")
         };
         if
-        :: wasResent = true
-        :: break
+        :: draws = (SAVES_NONCE -> draws : 1 - draws) /* The answer is lost. */
+        :: isOpened -> saved++
+        :: !isOpened -> break
         fi
-    od;
-    require(!isOpened || holder == _pid + 1, "a wrong publisher got in: one that had lost the race\n");
-    require(isOpened || (RESUMES && wasResent) || holder != _pid + 1, "a wrong publisher was fenced: by its own fence\n")
+    od
 }
 
 #elif PART == 5
