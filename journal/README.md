@@ -231,6 +231,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 ## The C client
 
 - [Two rings, and the rules of a restart](c-client.md)
+- [For a C gateway, the relay decides](only-the-relay-decides.md)
 
 ## SoupBinTCP
 
@@ -238,6 +239,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [MoldUDP64: identical lines, and repair that ends](moldudp64.md)
 - [SoupBinTCP: logins, acknowledgments and memory](soupbintcp.md)
 - [SoupBinTCP logins take over by compare-and-set](soupbintcp-take-over.md)
+- [A resume has an identity](a-resume-has-an-identity.md)
 - [SoupBinTCP readers: number 0, Debug packets, and each message's time](soupbintcp-readers.md)
 - [Nothing is dropped without a word](nothing-dropped-without-a-word.md): oversize messages, and a 403 before a deletion
 

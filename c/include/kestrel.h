@@ -125,13 +125,15 @@ int64_t kestrel_next_seq(const kestrel_gateway *gateway);
 
 /*
  * Offers a message of 1 byte to 64 KiB, of which a topic takes 8. A number that is in the stream already gets its
- * first position, if the bytes and the topic are the same. Up to 4 MiB or 32,768 messages may be unanswered.
+ * first position, if the bytes and the topic are the same. As much may be unanswered as the leader's credit allows, and
+ * at most 4 MiB or 32,768 messages.
  */
 kestrel_offered kestrel_offer(kestrel_gateway *gateway, int64_t seq, int64_t topic, const void *bytes, size_t length);
 
 /*
  * Fills in the outcome if it returns one. Keep polling or waiting even with nothing to send: a gateway that does
- * neither for gateway_timeout is reported in the stream as silent. Each resume is reported there as an opening.
+ * neither for gateway_timeout is reported in the stream as silent. A resume is no event there, unless it follows that
+ * report or the cluster's version is below 10.
  */
 kestrel_polled kestrel_gateway_poll(kestrel_gateway *gateway, kestrel_outcome *outcome);
 
@@ -181,7 +183,7 @@ typedef struct kestrel_read_options {
 
 typedef enum kestrel_event {
     KESTREL_EVENT_NONE = 0,   /* the entry is a message */
-    KESTREL_EVENT_OPENED = 1, /* a gateway has taken the client ID over or resumed it, or a twin has joined it */
+    KESTREL_EVENT_OPENED = 1, /* another gateway has taken the client ID over, or a twin has joined it */
     KESTREL_EVENT_CLOSED = 2,
     KESTREL_EVENT_SILENT = 3, /* the leader has heard nothing from the gateway for gateway_timeout */
     KESTREL_EVENT_TIME = 4    /* an instant has come that a gateway asked for; its client is -1 */

@@ -7,6 +7,8 @@
 /* So many outcomes fit in the small ring, with room to spare for the relay's other records. */
 #define MAX_UNANSWERED 32768
 #define TOPIC_BYTES 8
+/* A smaller message takes as much of the credit as one of this size. */
+#define MIN_COST_BYTES 32
 
 /*
  * The large ring holds the offers from hello.first_offer to link.offered. Each stays until the relay has given it a
@@ -17,10 +19,11 @@ struct kestrel_gateway {
     struct link link;
     uint64_t reported;
     uint32_t unanswered;
+    /* What those take of the credit, and the credit as a relay last showed it. */
+    uint64_t cost_bytes;
+    uint64_t credit_bytes;
 
     int64_t next_seq;
-    /* No new message takes this number or a lower one, as the caller was told that it may yet get in. */
-    int64_t last_unknown;
     /* After a refusal, nothing is accepted until all that followed has been answered. */
     bool is_draining;
 
@@ -37,12 +40,20 @@ static struct offer *offer_at(const kestrel_gateway *gateway, uint64_t position)
 
 static uint64_t offer_bytes(size_t length) { return padded(sizeof(struct offer) + length); }
 
+static uint64_t cost_of(const struct offer *offer) {
+    return (uint64_t)max(MIN_COST_BYTES, offer->length + (offer->topic == KESTREL_NO_TOPIC ? 0 : TOPIC_BYTES));
+}
+
 static void on_opened(kestrel_gateway *gateway, const struct gateway_opened *opened) {
     struct hello *hello = &gateway->link.hello;
     hello->history = opened->history;
     hello->generation = opened->generation;
     hello->resume_code = opened->resume_code;
     hello->last_sequenced = opened->last_sequenced;
+    if (opened->record.length >= sizeof *opened) {
+        hello->stream_id = opened->stream_id;
+        hello->nonce = opened->nonce;
+    }
     gateway->max_bytes = opened->max_bytes;
     gateway->first_topic = opened->first_topic;
     gateway->last_topic = opened->last_topic;
@@ -94,6 +105,13 @@ static bool is_valid(const kestrel_gateway *gateway, int64_t seq, int64_t topic,
     return true;
 }
 
+static bool has_credit(kestrel_gateway *gateway) {
+    if (gateway->link.is_open) {
+        gateway->credit_bytes = atomic_load_explicit(&gateway->link.region->credit_bytes, memory_order_relaxed);
+    }
+    return gateway->credit_bytes == 0 || gateway->cost_bytes < gateway->credit_bytes;
+}
+
 kestrel_offered kestrel_offer(kestrel_gateway *gateway, int64_t seq, int64_t topic, const void *bytes, size_t length) {
     struct link *link = &gateway->link;
     if (!is_valid(gateway, seq, topic, bytes, length)) {
@@ -102,7 +120,7 @@ kestrel_offered kestrel_offer(kestrel_gateway *gateway, int64_t seq, int64_t top
     if (link->ended_by != KESTREL_CAUSE_NONE) {
         return KESTREL_GATEWAY_ENDED;
     }
-    if (gateway->is_draining || gateway->unanswered == MAX_UNANSWERED ||
+    if (gateway->is_draining || gateway->unanswered == MAX_UNANSWERED || !has_credit(gateway) ||
         link->offered + offer_bytes(length) - link->hello.first_offer > LARGE_RING_BYTES) {
         return KESTREL_BACK_PRESSURED;
     }
@@ -118,9 +136,20 @@ kestrel_offered kestrel_offer(kestrel_gateway *gateway, int64_t seq, int64_t top
     memcpy(offer + 1, bytes, length);
     link->offered += offer_bytes(length);
     gateway->unanswered++;
+    gateway->cost_bytes += cost_of(offer);
     gateway->next_seq = max(gateway->next_seq, seq + 1);
     kestrel_link_publish(link);
     return KESTREL_ACCEPTED;
+}
+
+/*
+ * A message that the caller was told is unknown keeps its number, so a refusal that has crossed its timeout is ignored,
+ * and so are those behind it. The relay sees that in first_offer, and sends them again.
+ */
+static bool comes_too_late(const kestrel_gateway *gateway, const struct outcome *answer) {
+    uint64_t first = gateway->link.hello.first_offer;
+    return answer->record.kind == RECORD_REFUSED && answer->position != 0 &&
+           (first != gateway->reported || (uint64_t)answer->position != first + 1);
 }
 
 /* Frees the oldest offer. Returns its outcome, or KESTREL_IDLE if the caller has had one for it. */
@@ -131,10 +160,11 @@ static kestrel_polled settle(kestrel_gateway *gateway, const struct outcome *ans
     hello->first_offer += offer_bytes(offer->length);
     hello->last_sequenced = answer->last_sequenced;
     gateway->unanswered--;
+    gateway->cost_bytes -= cost_of(offer);
     gateway->is_draining |= answer->record.kind == RECORD_REFUSED;
     if (gateway->is_draining && gateway->unanswered == 0) {
         gateway->is_draining = false;
-        gateway->next_seq = max(hello->last_sequenced, gateway->last_unknown) + 1;
+        gateway->next_seq = hello->last_sequenced + 1;
     }
     kestrel_link_consume(&gateway->link, &answer->record);
     if (!is_owed) {
@@ -159,7 +189,6 @@ static bool gives_up(kestrel_gateway *gateway, int64_t now_ns, kestrel_outcome *
         return false;
     }
     gateway->reported += offer_bytes(offer->length);
-    gateway->last_unknown = max(gateway->last_unknown, offer->seq);
     *outcome = (kestrel_outcome){.seq = offer->seq, .cause = end == KESTREL_CAUSE_NONE ? KESTREL_CAUSE_TIMED_OUT : end};
     return true;
 }
@@ -177,6 +206,10 @@ kestrel_polled kestrel_gateway_poll(kestrel_gateway *gateway, kestrel_outcome *o
         }
         if (record->kind == RECORD_OPENED) {
             on_opened(gateway, (const void *)record);
+            continue;
+        }
+        if (comes_too_late(gateway, (const void *)record)) {
+            kestrel_link_consume(link, record);
             continue;
         }
         kestrel_polled polled = settle(gateway, (const void *)record, outcome);

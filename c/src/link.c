@@ -3,11 +3,11 @@
 
 #include <errno.h>
 #include <fcntl.h>
-#include <linux/futex.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -25,11 +25,22 @@
 /* Each poll must lead to the next within this, to notice timeouts and a dead relay. */
 #define MAX_WAIT_US 10000
 #define MAX_KEY_BYTES (512 << 10)
+/* As in linux/futex.h, which a toolchain for musl may lack. */
+enum { FUTEX_WAIT, FUTEX_WAKE };
+
+/* strerror_r returns the text in glibc, and elsewhere a status. */
+static const char *describe(int error, char *text, size_t bytes) {
+#ifdef __GLIBC__
+    return strerror_r(error, text, bytes);
+#else
+    return strerror_r(error, text, bytes) == 0 ? text : "unknown error";
+#endif
+}
 
 static void set_obstacle(struct link *link, const char *what, int error) {
     char reason[128];
     snprintf(link->obstacle, sizeof link->obstacle, "%s %s (%s); check `kestrel relay --c-socket`.", what, link->path,
-             strerror_r(error, reason, sizeof reason));
+             describe(error, reason, sizeof reason));
 }
 
 /* Processes in different time namespaces agree on the boot clock once each has left its offset out. */
@@ -55,7 +66,16 @@ int64_t kestrel_link_now_ns(const struct link *link) {
 
 /* ---- Attaching ---- */
 
-static bool is_own_group(gid_t group) { return getegid() == group || group_member(group); }
+static bool is_own_group(gid_t group) {
+    int count = getgroups(0, NULL);
+    gid_t *groups = count > 0 ? calloc((size_t)count, sizeof *groups) : NULL;
+    bool is_own = getegid() == group;
+    for (count = groups == NULL ? 0 : getgroups(count, groups); count > 0; count--) {
+        is_own |= groups[count - 1] == group;
+    }
+    free(groups);
+    return is_own;
+}
 
 /*
  * Whoever listens gets the key, and anybody can make a folder in /tmp or /dev/shm. So the folder must be this user's
@@ -66,30 +86,58 @@ static bool is_trusted(const struct stat *folder) {
                                                 ((folder->st_mode & S_IRGRP) != 0 && is_own_group(folder->st_gid)));
 }
 
-static bool identify(const char *path, struct socket_identity *identity) {
+static bool identify(int folder, const char *path, struct socket_identity *identity) {
     struct stat status;
-    if (stat(path, &status) != 0) {
+    if (fstatat(folder, path, &status, 0) != 0) {
         return false;
     }
-    *identity = (struct socket_identity){status.st_ino, status.st_ctim};
+    *identity = (struct socket_identity){status.st_dev, status.st_ino, status.st_ctim};
     return true;
 }
 
-/* An address has room for only 107 bytes of a path, so the folder is named by a descriptor. */
-static int connect_in(struct link *link, int folder, const char *name, struct socket_identity *identity) {
+static bool is_same_socket(const struct socket_identity *one, const struct socket_identity *other) {
+    return one->device == other->device && one->inode == other->inode && one->changed.tv_sec == other->changed.tv_sec &&
+           one->changed.tv_nsec == other->changed.tv_nsec;
+}
+
+/* Connects to that path if it leads to that socket, both before and afterwards. Otherwise it sets errno. */
+static bool connect_by(int handover, const char *path, const struct socket_identity *identity) {
     struct sockaddr_un address = {.sun_family = AF_UNIX};
+    struct socket_identity before;
+    struct socket_identity after;
+    if (strlen(path) >= sizeof address.sun_path) {
+        errno = ENAMETOOLONG;
+        return false;
+    }
+    memcpy(address.sun_path, path, strlen(path));
+    errno = ESTALE;
+    return identify(AT_FDCWD, path, &before) && is_same_socket(&before, identity) &&
+           connect(handover, (struct sockaddr *)&address, sizeof address) == 0 && identify(AT_FDCWD, path, &after) &&
+           is_same_socket(&after, identity);
+}
+
+/*
+ * The folder is named by its descriptor, so that it is the one that was checked, and since an address has room for only
+ * 107 bytes of a path. That takes /proc, without which the path itself must do.
+ */
+static int connect_in(struct link *link, int folder, const char *name, struct socket_identity *identity) {
+    char by_descriptor[128];
     struct stat status;
     if (fstat(folder, &status) != 0 || !is_trusted(&status)) {
         set_obstacle(link, "Another user could have made the folder of", EPERM);
         return -1;
     }
-    snprintf(address.sun_path, sizeof address.sun_path, "/proc/self/fd/%d/%s", folder, name);
+    snprintf(by_descriptor, sizeof by_descriptor, "/proc/thread-self/fd/%d/%s", folder, name);
+    bool has_proc = access(by_descriptor, F_OK) == 0;
     int handover = socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-    if (handover >= 0 && identify(address.sun_path, identity) &&
-        connect(handover, (struct sockaddr *)&address, sizeof address) == 0) {
+    if (handover >= 0 && identify(folder, name, identity) &&
+        connect_by(handover, has_proc ? by_descriptor : link->path, identity)) {
         return handover;
     }
-    set_obstacle(link, "No relay can be reached at", errno);
+    set_obstacle(link,
+                 errno == ENAMETOOLONG && !has_proc ? "Unless /proc is mounted, no relay can be reached at"
+                                                    : "No relay can be reached at",
+                 errno);
     if (handover >= 0) {
         close(handover);
     }
@@ -97,28 +145,36 @@ static int connect_in(struct link *link, int folder, const char *name, struct so
 }
 
 static int connect_to_relay(struct link *link, struct socket_identity *identity) {
-    char parent[4096] = ".";
+    char parent[4096];
     const char *slash = strrchr(link->path, '/');
-    if (slash != NULL) {
-        snprintf(parent, sizeof parent, "%.*s/", (int)(slash - link->path), link->path);
-    }
+    snprintf(parent, sizeof parent, "%.*s/", (int)(slash - link->path), link->path);
     int folder = open(parent, O_PATH | O_DIRECTORY | O_CLOEXEC);
     if (folder < 0) {
         set_obstacle(link, "No relay can be reached at", errno);
         return -1;
     }
-    int handover = connect_in(link, folder, slash == NULL ? link->path : slash + 1, identity);
+    int handover = connect_in(link, folder, slash + 1, identity);
     close(folder);
     return handover;
 }
 
-/* The relay takes only a file that cannot be cut short, and then forbids any further mapping of it for writing. */
-static struct region *map_sealed(int file) {
+/* Beyond this limit the kernel would kill the program with SIGXFSZ. */
+static bool may_make_file(void) {
+    struct rlimit limit;
+    return getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur >= sizeof(struct region);
+}
+
+/*
+ * Makes the next region's file, with the unanswered offers. The relay takes only a file that cannot be cut short, and
+ * then forbids any further mapping of it for writing.
+ */
+static bool prepare_file(const struct link *link, int file) {
     if (file < 0 || fallocate(file, 0, 0, sizeof(struct region)) != 0 || fcntl(file, F_ADD_SEALS, F_SEAL_SHRINK) != 0) {
-        return NULL;
+        return false;
     }
-    void *region = mmap(NULL, sizeof(struct region), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file, 0);
-    return region == MAP_FAILED ? NULL : region;
+    size_t bytes = sizeof link->region->large_ring;
+    return link->offered == link->hello.first_offer ||
+           pwrite(file, link->region->large_ring, bytes, offsetof(struct region, large_ring)) == (ssize_t)bytes;
 }
 
 /* The relay tells the regions that are on their way apart by name. */
@@ -138,15 +194,13 @@ static bool pass_file(int handover, int file) {
     return sendmsg(handover, &message, MSG_NOSIGNAL) >= 0;
 }
 
-static void fill(const struct link *link, struct region *region, int64_t now_ns) {
+static void fill(const struct link *link, int64_t now_ns) {
+    struct region *region = link->region;
     region->version = REGION_VERSION;
     region->polled_ns = now_ns;
     region->offered = link->offered;
     memcpy(region->small_ring, &link->hello, sizeof link->hello);
     memcpy(region->small_ring + sizeof link->hello, link->hello_tail, link->hello_tail_bytes);
-    if (link->offered > link->hello.first_offer) {
-        memcpy(region->large_ring, link->region->large_ring, sizeof region->large_ring);
-    }
 }
 
 static void wake(_Atomic uint64_t *position) { syscall(SYS_futex, position, FUTEX_WAKE, 1); }
@@ -158,62 +212,77 @@ static void close_handover(struct link *link) {
     }
 }
 
-static void detach(struct link *link, enum library_state state) {
+static void end_session(struct link *link, enum library_state state) {
     close_handover(link);
     if (link->region != NULL) {
         link->region->library_state = state;
         wake(&link->region->offered);
-        munmap(link->region, sizeof *link->region);
     }
 }
 
-/* On a failure the old region stays, as it has the unanswered messages. */
+/*
+ * The new region takes the old one's addresses, so that a resume fits in whatever limits on memory the opening met.
+ * The kernel checks the limit on locked memory before it lets the old one go.
+ */
+static bool map_in_place(struct link *link, int file) {
+    /* The old session must have stopped before the new one can begin. */
+    end_session(link, LIBRARY_MOVED);
+    int flags = MAP_SHARED | MAP_POPULATE | (link->region == NULL ? 0 : MAP_FIXED);
+    void *region = mmap(link->region, sizeof(struct region), PROT_READ | PROT_WRITE, flags, file, 0);
+    if (region == MAP_FAILED && errno == EAGAIN && link->region != NULL) {
+        munlock(link->region, sizeof(struct region));
+        region = mmap(link->region, sizeof(struct region), PROT_READ | PROT_WRITE, flags, file, 0);
+    }
+    if (region == MAP_FAILED) {
+        return false;
+    }
+    link->region = region;
+    link->consumed = link->produced = 0;
+    link->is_open = false;
+    return true;
+}
+
+/* After a failure the link still has a region with the unanswered messages, which no relay serves. */
 static void attach(struct link *link, int64_t now_ns) {
     struct socket_identity identity;
+    if (!may_make_file()) {
+        snprintf(link->obstacle, sizeof link->obstacle,
+                 "The memory that is shared with the relay counts as a file of %zu bytes; raise `ulimit -f`.",
+                 sizeof(struct region));
+        link->ended_by = link->region == NULL ? KESTREL_CAUSE_OTHER : KESTREL_CAUSE_NONE;
+        return;
+    }
     int handover = connect_to_relay(link, &identity);
     if (handover < 0) {
         return;
     }
     int file = memfd_create("kestrel", MFD_CLOEXEC | MFD_ALLOW_SEALING);
-    struct region *region = map_sealed(file);
-    if (region != NULL) {
-        fill(link, region, now_ns);
+    bool is_mapped = prepare_file(link, file) && map_in_place(link, file);
+    if (is_mapped) {
+        fill(link, now_ns);
     }
-    if (region != NULL && link->region != NULL) {
-        /* The old session must have stopped before the new one can begin. */
-        link->region->library_state = LIBRARY_MOVED;
-    }
-    if (region != NULL && pass_file(handover, file)) {
-        detach(link, LIBRARY_MOVED);
-        link->region = region;
+    if (is_mapped && pass_file(handover, file)) {
         link->handover = handover;
         link->relay = identity;
         link->attached_ns = now_ns;
-        link->consumed = link->produced = 0;
-        link->is_open = false;
         link->obstacle[0] = '\0';
     } else {
         set_obstacle(link, "No memory can be shared with the relay at", errno);
         close(handover);
-        if (region != NULL) {
-            munmap(region, sizeof *region);
-        }
     }
     if (file >= 0) {
         close(file);
     }
 }
 
-/* A relay that is only slow is waited for, since a gateway's resume shows in the stream. */
+/* A relay that is only slow is waited for, since the next session would be at the same relay. */
 static bool must_attach(struct link *link, int64_t now_ns) {
     struct socket_identity now;
     char ignored;
     if (link->region == NULL) {
         return true;
     }
-    if (identify(link->path, &now) &&
-        (now.inode != link->relay.inode || now.changed.tv_sec != link->relay.changed.tv_sec ||
-         now.changed.tv_nsec != link->relay.changed.tv_nsec)) {
+    if (identify(AT_FDCWD, link->path, &now) && !is_same_socket(&now, &link->relay)) {
         return true;
     }
     if (link->region->pulse_ns != 0) {
@@ -236,6 +305,7 @@ static bool has_stalled(const struct link *link, int64_t now_ns, int64_t limit_n
 int64_t kestrel_link_begin_poll(struct link *link) {
     int64_t now_ns = kestrel_link_now_ns(link);
     if (link->region != NULL) {
+        atomic_store_explicit(&link->region->first_offer, link->hello.first_offer, memory_order_relaxed);
         /* Only now, as the caller may have been reading the last record until this call. */
         atomic_store_explicit(&link->region->consumed, link->consumed, memory_order_release);
         if (now_ns - link->polled_ns > MILLISECOND_NS) {
@@ -369,7 +439,7 @@ static bool read_key(const char *path, char *text, uint32_t *bytes) {
     }
     return error == 0 ||
            kestrel_fail(KESTREL_CAUSE_INVALID, "Cannot read the key %s (%s); name one from `kestrel key add`.", path,
-                        strerror_r(error, reason, sizeof reason));
+                        describe(error, reason, sizeof reason));
 }
 
 static bool compose_hello(struct link *link, const char *key_file, const kestrel_range *topics,
@@ -377,7 +447,7 @@ static bool compose_hello(struct link *link, const char *key_file, const kestrel
     size_t topic_bytes = link->hello.topic_count * sizeof *topics;
     size_t range_bytes = topic_bytes + link->hello.client_count * sizeof *clients;
     char *tail = link->hello_tail = malloc(range_bytes + MAX_KEY_BYTES);
-    if (tail == NULL || link->path == NULL) {
+    if (tail == NULL) {
         return kestrel_fail(KESTREL_CAUSE_OTHER, "This process is out of memory.");
     }
     if (topic_bytes > 0) {
@@ -391,17 +461,40 @@ static bool compose_hello(struct link *link, const char *key_file, const kestrel
     return has_key;
 }
 
+/* Links are not resolved, since a relay's folder may be made anew. Returns null and sets errno on a failure. */
+static char *make_absolute(const char *path) {
+    if (path[0] == '/') {
+        return strdup(path);
+    }
+    char *folder = getcwd(NULL, 0);
+    char *whole = NULL;
+    if (folder != NULL && asprintf(&whole, "%s/%s", folder, path) < 0) {
+        whole = NULL;
+    }
+    free(folder);
+    return whole;
+}
+
 bool kestrel_link_open(struct link *link, const kestrel_options *options, const kestrel_range *topics,
                        const kestrel_range *clients) {
     link->handover = -1;
     if (options == NULL || options->relay == NULL || options->key_file == NULL) {
         return kestrel_fail(KESTREL_CAUSE_INVALID, "The options must name the relay's socket and a key file.");
     }
-    link->path = strdup(options->relay);
+    link->path = make_absolute(options->relay);
+    if (link->path == NULL) {
+        char reason[128];
+        return kestrel_fail(KESTREL_CAUSE_OTHER, "Cannot tell where the relay's socket %s is (%s).", options->relay,
+                            describe(errno, reason, sizeof reason));
+    }
     link->timeout_ns = (options->timeout_ms == 0 ? DEFAULT_TIMEOUT_MS : options->timeout_ms) * MILLISECOND_NS;
     link->stall_ns = STALL_NS;
     link->clock_offset_ns = read_clock_offset_ns();
     link->look_due_ns = INT64_MIN;
+    if (link->hello.role != ROLE_SUBSCRIBER) {
+        link->hello.began_ns = kestrel_link_now_ns(link);
+        link->hello.timeout_ns = link->timeout_ns;
+    }
     if (!compose_hello(link, options->key_file, topics, clients)) {
         return false;
     }
@@ -424,7 +517,10 @@ bool kestrel_link_open(struct link *link, const kestrel_options *options, const 
 }
 
 void kestrel_link_close(struct link *link) {
-    detach(link, LIBRARY_CLOSED);
+    end_session(link, LIBRARY_CLOSED);
+    if (link->region != NULL) {
+        munmap(link->region, sizeof *link->region);
+    }
     if (link->hello_tail != NULL) {
         explicit_bzero(link->hello_tail, link->hello_tail_bytes);
     }

@@ -11,6 +11,7 @@
 
 /* Tells one relay's socket from the next one's at the same path. */
 struct socket_identity {
+    uint64_t device;
     uint64_t inode;
     struct timespec changed;
 };
@@ -34,6 +35,7 @@ struct link {
     int64_t polled_ns;
     int64_t look_due_ns;
     int64_t attached_ns;
+    /* Absolute, as the program may change its folder. */
     char *path;
     struct socket_identity relay;
     /* Open until the relay has hung up, which says that it has the region; otherwise -1. */

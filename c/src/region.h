@@ -19,7 +19,10 @@ enum {
 
 enum library_state { LIBRARY_ATTACHED, LIBRARY_CLOSED, LIBRARY_MOVED };
 
-/* Positions only grow, and times are by the host's boot clock. */
+/*
+ * Positions only grow, and times are by the host's boot clock. A library or relay of release 0.3.0 leaves the fields
+ * that it lacks at 0.
+ */
 struct region {
     /* The library writes these. */
     alignas(128) uint32_t version;
@@ -27,6 +30,8 @@ struct region {
     _Atomic int64_t polled_ns;
     alignas(128) _Atomic uint64_t offered;
     alignas(128) _Atomic uint64_t consumed;
+    /* The oldest offer that the library still kept when it had consumed that much. */
+    _Atomic uint64_t first_offer;
     /* A sleeper sets its flag, and whoever wakes it clears that. */
     alignas(128) _Atomic uint32_t library_sleeps;
     _Atomic uint32_t relay_sleeps;
@@ -35,6 +40,8 @@ struct region {
     alignas(128) _Atomic int64_t pulse_ns;
     _Atomic int64_t level_ns;
     _Atomic uint32_t is_dropped;
+    /* How much a gateway may have unanswered, or 0 for no limit. */
+    alignas(128) _Atomic uint64_t credit_bytes;
 
     /* The hello, and then a gateway's records. */
     alignas(4096) uint8_t small_ring[SMALL_RING_BYTES + OVERHANG_BYTES];
@@ -56,18 +63,28 @@ struct hello {
     int32_t resume_code;
     int64_t last_sequenced;
     uint64_t first_offer;
-    /* A subscriber's place. With a bookmark, start is that one's position. */
-    int64_t start;
+    /* A subscriber's place, in which start is a bookmark's position if it has one; or more facts of a gateway. */
+    union {
+        int64_t start;
+        int64_t began_ns;
+    };
     uint64_t stream_id;
-    int64_t batch_position;
-    uint64_t checksum;
+    union {
+        int64_t batch_position;
+        int64_t timeout_ns;
+    };
+    union {
+        uint64_t checksum;
+        /* Tells this gateway's next resume from any other's, through however many relays it is tried. */
+        uint64_t nonce;
+    };
     uint32_t topic_count;
     uint32_t client_count;
     uint32_t wants_events;
     uint32_t unused;
 };
 
-/* The message follows. The relay reads neither the deadline nor is_new. */
+/* The message follows. The relay does not read is_new. */
 struct offer {
     uint32_t length;
     uint32_t is_new;
@@ -105,10 +122,14 @@ struct gateway_opened {
     int64_t max_bytes;
     int64_t first_topic;
     int64_t last_topic;
+    /* Release 0.3.0's record ends here. */
+    uint64_t stream_id;
+    uint64_t nonce;
 };
 
 struct outcome {
     struct record record;
+    /* In the stream. For a refusal that frees a number, one more than the offer's in its ring; otherwise 0. */
     int64_t position;
     int64_t last_sequenced;
 };
@@ -138,7 +159,7 @@ struct entry {
     uint32_t frame_bytes;
 };
 
-_Static_assert(offsetof(struct region, is_dropped) == 656 && sizeof(struct region) == 5386240, "see Region.java");
+_Static_assert(offsetof(struct region, credit_bytes) == 768 && sizeof(struct region) == 5386240, "see Region.java");
 _Static_assert(sizeof(struct hello) == 96 && sizeof(struct entry) == 80, "see Hello.java and SubscriberSession.java");
 
 static inline uint64_t padded(uint64_t bytes) { return (bytes + 7) & ~UINT64_C(7); }

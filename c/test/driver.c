@@ -7,6 +7,7 @@
  *   offer SEQ TOPIC LENGTH SALT   offers that, and prints the result unless it is accepted
  *   send COUNT LENGTH             offers so many new messages on the client's own topic; length 0 varies it
  *   stop                          ends the sending, and prints "drained" once every message has had its outcome
+ *   next                          prints kestrel_next_seq
  *   pause                         does not poll until the next line
  *   scribble SEED                 overwrites parts of the shared memory, and ends at the next line without closing
  */
@@ -96,6 +97,8 @@ static bool obey_line(void) {
     } else if (strcmp(line, "stop\n") == 0) {
         unsent = 0;
         is_stopping = true;
+    } else if (strcmp(line, "next\n") == 0) {
+        printf("next %" PRId64 "\n", kestrel_next_seq(gateway));
     } else if (strcmp(line, "pause\n") == 0) {
         puts("paused");
         fflush(stdout);

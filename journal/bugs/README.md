@@ -576,3 +576,13 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-1024: a filtered reader that had read everything ended as expired](wrong-1024-a-level-reader-ended-as-expired.md)
 - [wrong-1019: a starved relay's readers were untold for four election timeouts](wrong-1019-a-notice-waited-for-the-lease.md)
 - [other-888: a replay whose long datagrams vanished was never told](other-888-a-replay-was-never-told.md)
+- [wrong-1012: a gateway that woke from a hang displaced the successor that had resumed it](wrong-1012-a-woken-gateway-displaced-its-successor.md)
+- [wrong-1013: a dead C program's opening fenced the standby that had taken over](wrong-1013-a-dead-programs-opening-fenced-its-standby.md)
+- [wrong-1014: a rightful resume failed when its answer was lost](wrong-1014-a-rightful-resume-failed.md)
+- [wrong-1015: a relay's restart cancelled the orders of its live C gateways](wrong-1015-a-relays-restart-cancelled-live-orders.md)
+- [wrong-1027: a C twin of an earlier stream published in the new one](wrong-1027-a-c-twin-went-on-in-another-stream.md)
+- [crash-1054: C twins on a full cluster ended their relay](crash-1054-c-twins-on-a-full-cluster-ended-their-relay.md)
+- [hang-1071: a C gateway never recovered from a timeout, an old retry or a cap](hang-1071-a-c-gateway-never-recovered.md)
+- [hang-1072: a C program that had changed its folder, ended `main` or locked its memory never resumed](hang-1072-a-confined-c-program-never-resumed.md)
+- [crash-1057: under `ulimit -f`, opening a C handle killed the program](crash-1057-a-c-opening-killed-its-program.md)
+- [other-1102: the C library did not link with musl](other-1102-the-c-library-did-not-link-with-musl.md)

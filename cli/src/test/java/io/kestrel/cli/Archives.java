@@ -3,6 +3,10 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.client.Gateway;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.Via;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,6 +24,22 @@ final class Archives {
                 .as(() -> "pub said " + pub.stderr() + ", and the nodes " + cluster.logs())
                 .isZero();
         return pub.json();
+    }
+
+    /** Publishes until a cluster with a {@link #SMALL_DISK} stays full. Returns the position of the last message that got in. */
+    static long fill(ProcessCluster cluster, int client) {
+        try (Kestrel kestrel = cluster.connect(Via.UDP)) {
+            Gateway gateway = kestrel.gateway(client);
+            long[] last = {0};
+            Run.until("the cluster is full", () -> {
+                long before = last[0];
+                while (gateway.publish(new byte[60_000]) instanceof Outcome.Sequenced done) {
+                    last[0] = done.position();
+                }
+                return last[0] == before;
+            });
+            return last[0];
+        }
     }
 
     /** A little more than that many segments. */

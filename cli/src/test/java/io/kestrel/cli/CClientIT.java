@@ -18,6 +18,7 @@ import static io.kestrel.cli.CDriver.REVOKED;
 import static io.kestrel.cli.CDriver.SHUT_OUT;
 import static io.kestrel.cli.CDriver.TIMED_OUT;
 import static io.kestrel.cli.CDriver.UNMATCHED_BOOKMARK;
+import static io.kestrel.cli.CDriver.untilStarted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Bookmark;
@@ -41,7 +42,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -71,7 +71,7 @@ class CClientIT {
 
     @BeforeAll
     void startCluster() {
-        library = CLibrary.build();
+        library = CLibrary.build().withExamples();
         cluster = ProcessCluster.started(3, "gateway_timeout=1s");
         kestrel = cluster.connect(Via.UDP);
         relayPort = ProcessCluster.freePorts(2);
@@ -82,7 +82,7 @@ class CClientIT {
     @BeforeEach
     void startRelayUnlessItRuns() {
         if (relay == null || !relay.process.isAlive()) {
-            relay = startRelay(cluster, relayPort, socket);
+            relay = CRelay.start(cluster, relayPort, socket);
         }
     }
 
@@ -198,7 +198,7 @@ class CClientIT {
             int port = ProcessCluster.freePorts(2);
             Path at = old.folder.resolve("c/relay");
             Path broker = old.addKey("broker", "--role=publish", "--client=1-2", "--write=all");
-            Run first = startRelay(old, port, at);
+            Run first = CRelay.start(old, port, at);
             CDriver idle = driver("gateway", at, broker, PATIENT_MS, 1).opened();
             CDriver busy = driver("gateway", at, broker, PATIENT_MS, 2).opened();
             busy.tell("offer 1 -1 10 0").awaitLine("sequenced 1");
@@ -206,33 +206,32 @@ class CClientIT {
             old.run("raise-version", "--yes").succeeds();
 
             first.terminate().succeeds();
-            startRelay(old, port, at);
+            CRelay.start(old, port, at);
 
             idle.awaitLine("ended " + OPEN_AGAIN);
             busy.tell("offer 2 -1 10 0").awaitLine("sequenced 2");
         }
     }
 
-    /** This process resumes as a relay would that died before it could report that. Two resumes are beyond what relays can hide. */
     @Test
-    void gatewayResumesAfterOneUnreportedResumeButTakesALaterHolderWithItsCodeForAnother() {
-        CDriver kept = gateway(27).opened();
-        CDriver replaced = gateway(28).opened();
-        List<CDriver> both = List.of(kept, replaced);
+    void gatewayThatWakesDisplacesNoStandbyThatHasResumedIt() {
+        CDriver once = gateway(27).opened();
+        CDriver twice = gateway(28).opened();
+        List<CDriver> both = List.of(once, twice);
         both.forEach(driver -> driver.tell("offer 1 -1 10 0").awaitLine("sequenced 1"));
 
         relay.terminate().succeeds();
-        assertThat(kestrel.resume(kestrel.holder(27), 0).lastSequenced()).isOne();
         assertThat(kestrel.resume(kestrel.holder(28), 0).lastSequenced()).isOne();
-        Gateway later = kestrel.resume(kestrel.holder(28), 0);
-        assertThat(later.lastSequenced()).isOne();
+        List<Gateway> standbys = List.of(kestrel.resume(kestrel.holder(27), 0), kestrel.resume(kestrel.holder(28), 0));
+        assertThat(standbys).map(Gateway::lastSequenced).containsOnly(1L);
         both.forEach(driver -> driver.tell("offer 2 -1 10 0"));
         startRelayUnlessItRuns();
 
-        kept.awaitLine("sequenced 2");
-        replaced.awaitLine("ended " + FENCED);
-        replaced.finish();
-        assertThat(later.publish(2, new byte[3])).isInstanceOf(Outcome.Sequenced.class);
+        for (CDriver driver : both) {
+            driver.awaitLine("ended " + FENCED);
+            driver.finish();
+        }
+        assertThat(standbys).allMatch(standby -> standby.publish(2, new byte[3]) instanceof Outcome.Sequenced);
     }
 
     @Test
@@ -415,7 +414,7 @@ class CClientIT {
         try (ProcessCluster small = ProcessCluster.started(3, Archives.SMALL_DISK, "election_timeout=2s")) {
             Path itsSocket = small.folder.resolve("c/relay");
             Path itsKey = small.folder.resolve("operator.key");
-            startRelay(small, relayPort + 1, itsSocket);
+            CRelay.start(small, relayPort + 1, itsSocket);
             CDriver twin = driver("twin", itsSocket, itsKey, PATIENT_MS, 2).opened();
             CDriver gateway =
                     driver("gateway", itsSocket, itsKey, PATIENT_MS, 1).opened().tell("send 1000000 30000");
@@ -492,26 +491,6 @@ class CClientIT {
             drivers.add(new CDriver(library.run("examples/" + name, arguments)));
             return drivers.getLast();
         });
-    }
-
-    /** For a program with a short timeout, within which a loaded host may not let it open. */
-    private static CDriver untilStarted(Supplier<CDriver> start) {
-        List<CDriver> tries = new ArrayList<>();
-        Run.until("an opening in time", () -> {
-            CDriver tried = start.get();
-            tries.add(tried);
-            Run.until(
-                    "its first line or its end",
-                    () -> !tried.run().process.isAlive() || !tried.lines("").isEmpty());
-            return !tried.lines("").isEmpty() && tried.lines("failed").isEmpty();
-        });
-        return tries.getLast();
-    }
-
-    private static Run startRelay(ProcessCluster in, int port, Path at) {
-        Run started = in.run("relay", "--json", "--threads=1", "--listen=127.0.0.1:" + port, "--c-socket", at);
-        started.awaitJson(1);
-        return started;
     }
 
     private CDriver gateway(int client) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.awaitility.core.ConditionTimeoutException;
 
 /** One run of c/test/driver.c, which says what it obeys and prints. */
@@ -28,6 +30,7 @@ record CDriver(Run run) implements AutoCloseable {
     static final int FENCED = 9;
     static final int REVOKED = 10;
     static final int OPEN_AGAIN = 11;
+    static final int OTHER_STREAM = 13;
     static final int SHUT_OUT = 14;
     static final int UNMATCHED_BOOKMARK = 15;
 
@@ -42,6 +45,20 @@ record CDriver(Run run) implements AutoCloseable {
 
     static int variedLength(long seq) {
         return (int) (seq % 50 == 0 ? 65_528 - seq % 999 : 1 + seq * 37 % 300);
+    }
+
+    /** For a program with a short timeout, within which a loaded host may not let it open. */
+    static CDriver untilStarted(Supplier<CDriver> start) {
+        List<CDriver> tries = new ArrayList<>();
+        Run.until("an opening in time", () -> {
+            CDriver tried = start.get();
+            tries.add(tried);
+            Run.until(
+                    "its first line or its end",
+                    () -> !tried.run().process.isAlive() || !tried.lines("").isEmpty());
+            return !tried.lines("").isEmpty() && tried.lines("failed").isEmpty();
+        });
+        return tries.getLast();
     }
 
     CDriver tell(String line) {

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 record CLibrary(Path folder) {
     private static final String SANITIZE = "-g -fsanitize=address,undefined -fno-sanitize-recover=all";
 
-    /** The driver finds the library with pkg-config, and the examples with CMake's find_package. */
+    /** The driver finds the library with pkg-config. */
     static CLibrary build() {
         CLibrary library = new CLibrary(ProcessCluster.temporaryFolder());
         library.shell("tar xf \"$1\" --strip-components=1 --wildcards '*/c/*'", System.getProperty("kestrel.release"));
@@ -18,11 +18,21 @@ record CLibrary(Path folder) {
                 cmake --install library --prefix "$PWD/installed"
                 cc $1 c/test/driver.c -o driver $(PKG_CONFIG_PATH=installed/lib/pkgconfig pkg-config --cflags --libs kestrel)
                 """, SANITIZE);
-        library.shell("""
+        return library;
+    }
+
+    /** The examples find the library with CMake's find_package. */
+    CLibrary withExamples() {
+        shell("""
                 cmake -S c/examples -B examples -DCMAKE_PREFIX_PATH="$PWD/installed" -DCMAKE_CXX_FLAGS="$1"
                 cmake --build examples --parallel 2
                 """, SANITIZE);
-        return library;
+        return this;
+    }
+
+    /** Builds {@code confined-COMPILER}. It has no sanitizers, which lock no memory and need glibc. */
+    void buildConfined(String compiler) {
+        shell("$1 -Wall -Werror -pthread -Ic/include c/src/*.c c/test/confined.c -o confined-$1", compiler);
     }
 
     /** Starts {@code driver}, or one of the {@code examples}. */

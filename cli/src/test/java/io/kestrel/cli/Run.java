@@ -111,6 +111,23 @@ public final class Run implements AutoCloseable {
         return this;
     }
 
+    /** For a JVM: the live bytes of that class, such as {@code [B}, or of all with {@code Total}. */
+    long liveHeapBytes(String type) {
+        Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+        try (Run histogram = new Run(
+                out.getParent(), new ProcessBuilder(jcmd.toString(), "" + process.pid(), "GC.class_histogram"))) {
+            return histogram
+                    .succeeds()
+                    .stdout()
+                    .lines()
+                    .map(line -> line.strip().split("\\s+", -1))
+                    .filter(words -> List.of(words).contains(type))
+                    .mapToLong(words -> Long.parseLong(words[2]))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
     String stdout() {
         return read(out);
     }

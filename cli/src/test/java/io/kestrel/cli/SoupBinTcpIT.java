@@ -38,6 +38,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A relay's SoupBinTCP, as outside clients see it. The tests share a cluster; each has client IDs of its own. */
 @OneAtATime
@@ -331,7 +333,8 @@ class SoupBinTcpIT {
             DataInputStream in = new DataInputStream(socket.getInputStream());
             out.write(loginRequest("gw", "8"));
             assertThat(nextPacket(in)).startsWith("A");
-            long idleBytes = liveHeapOfRelay();
+            // Messages are kept in arrays of bytes.
+            long idleBytes = relay.liveHeapBytes("[B");
             signalNodes("STOP");
             try {
                 Thread.ofPlatform().daemon().start(() -> {
@@ -350,7 +353,7 @@ class SoupBinTcpIT {
                 // Nothing shows that the relay has taken all that it will.
                 Thread.sleep(1000);
 
-                assertThat(liveHeapOfRelay() - idleBytes).isLessThan(1200 << 10);
+                assertThat(relay.liveHeapBytes("[B") - idleBytes).isLessThan(1200 << 10);
             } finally {
                 signalNodes("CONT");
             }
@@ -422,7 +425,7 @@ class SoupBinTcpIT {
         for (long seq = 1; seq <= 3; seq++) {
             try (Socket early = new Socket(InetAddress.getLoopbackAddress(), port + 1);
                     SoupClient live = logIn("held", names.getLast(), seq)) {
-                assertThat(sendLateLogin(early, "held", names.getLast())).contains("+again");
+                assertThat(sendLateLogin(early, "held", names.getLast())).containsAnyOf("+again", "+fenced");
                 for (String name : names) {
                     try (Socket late = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
                         assertThat(sendLateLogin(late, "held", name)).containsAnyOf("+again", "+fenced");
@@ -444,11 +447,58 @@ class SoupBinTcpIT {
         try (SoupClient first = logIn("deaf", "2000000000", 0)) {
             name = first.session;
         }
-        logIn("deaf", name, 1).close();
+        // Unlike a client that has its Login Accepted, this one sends no heartbeat.
+        try (Socket deaf = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
+            deaf.getOutputStream().write(loginRequest("deaf", name));
+            assertThat(nextPacket(new DataInputStream(deaf.getInputStream()))).startsWith("A");
+        }
+        try (Kestrel kestrel = cluster.connect(Via.UDP)) {
+            Run.until(
+                    "that session has ended",
+                    () -> kestrel.tenure(2_000_000_000).hasDeparted());
+        }
 
         try (SoupClient again = logInTwice("deaf", name, 1)) {
             publish(again, 1, 1);
             assertThat(again.await(1).received).hasSize(1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"84, message", "85, heartbeat", "86, nothing"})
+    void aClientThatWakesGetsNoNameOfASuccessorThatHasBeenHeardOrIsStillConnected(String client, String sent)
+            throws IOException {
+        String user = "hung" + client;
+        addUser(user, "--role=publish", "--client=" + client);
+        String name;
+        try (SoupClient first = logIn(user, client, 0)) {
+            name = first.session;
+        }
+        String newer;
+        try (Socket successor = new Socket(InetAddress.getLoopbackAddress(), port + 1);
+                Kestrel kestrel = cluster.connect(Via.UDP)) {
+            successor.getOutputStream().write(loginRequest(user, name));
+            newer = nextPacket(new DataInputStream(successor.getInputStream())).substring(1, 11);
+            if (sent.equals("nothing")) {
+                try (SoupClient stale = logIn(user, name, 1)) {
+                    assertThat(stale.session).isEqualTo(name);
+                }
+            }
+            successor
+                    .getOutputStream()
+                    .write(
+                            sent.equals("message")
+                                    ? new byte[] {0, 10, 'U', 0, 0, 0, 0, 0, 0, 0, 1, 'x'}
+                                    : new byte[] {0, 1, 'R'});
+            Run.until(
+                    "it is confirmed",
+                    () -> kestrel.holder(Integer.parseInt(client)).generation() == 3);
+        }
+
+        assertThat(rejection(user, PASSWORDS.get(user), name, 1)).isEqualTo('S');
+        try (SoupClient back = logIn(user, newer, 0)) {
+            publish(back, back.first, back.first);
+            assertThat(back.await(1).received).hasSize(1);
         }
     }
 
@@ -908,23 +958,6 @@ class SoupBinTcpIT {
     private static void signalNodes(String signal) throws IOException, InterruptedException {
         for (int id : cluster.ids()) {
             cluster.node(id).signal(signal);
-        }
-    }
-
-    /** In arrays of bytes, which is what messages are kept in. */
-    private static long liveHeapOfRelay() throws IOException {
-        Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-        try (Run histogram = new Run(
-                cluster.folder, new ProcessBuilder(jcmd.toString(), "" + relay.process.pid(), "GC.class_histogram"))) {
-            return histogram
-                    .succeeds()
-                    .stdout()
-                    .lines()
-                    .map(line -> line.strip().split("\\s+", -1))
-                    .filter(words -> words.length > 3 && words[3].equals("[B"))
-                    .mapToLong(words -> Long.parseLong(words[2]))
-                    .findFirst()
-                    .orElseThrow();
         }
     }
 

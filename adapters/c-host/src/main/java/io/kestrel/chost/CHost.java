@@ -52,7 +52,7 @@ public final class CHost implements AutoCloseable {
         this.maxSessions = Math.max(1, (Runtime.getRuntime().maxMemory() - RELAY_HEAP_BYTES) / SESSION_HEAP_BYTES);
         try {
             this.inbox = new HostMemory(path.getParent())
-                    .openInbox(path.getFileName().toString(), Region.BYTES);
+                    .openLastingInbox(path.getFileName().toString(), Region.BYTES);
         } catch (UncheckedIOException e) {
             throw new KestrelException(
                     "Cannot listen at " + path

@@ -34,6 +34,9 @@ final class Hello {
     private static final int STREAM_ID = 56;
     private static final int BATCH_POSITION = 64;
     private static final int CHECKSUM = 72;
+    private static final int BEGAN_NS = START;
+    private static final int TIMEOUT_NS = BATCH_POSITION;
+    private static final int NONCE = CHECKSUM;
     private static final int TOPIC_COUNT = 80;
     private static final int CLIENT_COUNT = 84;
     private static final int WANTS_EVENTS = 88;
@@ -102,8 +105,27 @@ final class Hello {
                 fields.getInt(RESUME_CODE) & ~PREDATES_RAISE,
                 fields.getLong(LAST_SEQUENCED),
                 0,
-                (fields.getInt(RESUME_CODE) & PREDATES_RAISE) != 0);
+                (fields.getInt(RESUME_CODE) & PREDATES_RAISE) != 0,
+                streamId());
         return Optional.of(saved).filter(holder -> holder.generation() != 0);
+    }
+
+    /**
+     * What the gateway has saved for its next resume. A library of release 0.3.0 has 0, which serves unless the cluster was rolled back:
+     * no other program resumes its holder as the same program.
+     */
+    int nonce() {
+        return fields.getInt(NONCE);
+    }
+
+    /** When the program called to open the gateway, by the boot clock; 0 from a library of release 0.3.0. */
+    long beganNs() {
+        return fields.getLong(BEGAN_NS);
+    }
+
+    /** The timeout of the gateway's messages; 0 from a library of release 0.3.0. */
+    long timeoutNs() {
+        return fields.getLong(TIMEOUT_NS);
     }
 
     long firstOffer() {

@@ -7,6 +7,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * The memory that one C gateway or subscriber shares with the relay, as c/src/region.h lays it out. The library may change any byte at any
  * time. So a value is read once, and checked before it is used, and what the relay has written there is never read back.
+ * A field that release 0.3.0 lacks is 0 if the library or the relay is of that release.
  */
 final class Region {
     static final int VERSION = 1;
@@ -26,12 +27,14 @@ final class Region {
     private static final int POLLED_NS = 8;
     private static final int OFFERED = 128;
     private static final int CONSUMED = 256;
+    private static final int FIRST_OFFER = 264;
     private static final int LIBRARY_SLEEPS = 384;
     private static final int RELAY_SLEEPS = 388;
     private static final int PRODUCED = 512;
     private static final int PULSE_NS = 640;
     private static final int LEVEL_NS = 648;
     private static final int IS_DROPPED = 656;
+    private static final int CREDIT_BYTES = 768;
 
     private static final LibcFunction SYSCALL = LibcFunction.named("syscall");
     private static final int FUTEX = LibcFunction.AARCH64 ? 98 : 202;
@@ -69,6 +72,16 @@ final class Region {
 
     long consumed() {
         return buffer.getLongVolatile(CONSUMED);
+    }
+
+    /** The oldest offer that the library still kept when it had consumed that much. */
+    long firstOffer() {
+        return buffer.getLongVolatile(FIRST_OFFER);
+    }
+
+    /** How much a gateway may have unanswered; never 0. */
+    void setCredit(long bytes) {
+        buffer.putLongRelease(CREDIT_BYTES, bytes);
     }
 
     /** There is no fence before the flag is read, for the reason that kestrel_link_publish gives. */

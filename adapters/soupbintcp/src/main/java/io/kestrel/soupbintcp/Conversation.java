@@ -81,7 +81,7 @@ final class Conversation {
                     case Link.LOGOUT_REQUEST -> {
                         return;
                     }
-                    case Link.CLIENT_HEARTBEAT -> {}
+                    case Link.CLIENT_HEARTBEAT -> service.onHeard();
                     default -> throw new ProtocolException("A client sends no packet of type " + packet.type() + ".");
                 }
             }

@@ -70,10 +70,10 @@ record PublisherName(Kind kind, int client, long stamp) {
         return equals(of(kind, holder));
     }
 
-    /** Whether that holder has resumed the very session that has this name. */
-    boolean wasResumedBy(Holder holder) {
+    /** Whether this name stands for the opening that many fences before that holder's, which has kept its resume code. */
+    boolean precedes(Holder holder, int fences) {
         return holder.kind() == HolderQuery.Kind.RESUMED_GATEWAY
-                && equals(of(kind, client, holder.generation() - 1, holder.resumeCode()));
+                && equals(of(kind, client, holder.generation() - fences, holder.resumeCode()));
     }
 
     /** For Login Accepted. */

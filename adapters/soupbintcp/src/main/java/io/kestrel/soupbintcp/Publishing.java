@@ -9,13 +9,14 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One client ID as a session: packet n acknowledges that client's message n. So the number that a SoupBinTCP client
  * keeps for reconnecting is also that of the first message that it must send again.
  */
 final class Publishing implements PayloadService {
-    private final Gateway gateway;
+    private final Supplier<Gateway> onceHeard;
     private final PublisherName name;
     private final long first;
     private final Answers answers;
@@ -23,9 +24,12 @@ final class Publishing implements PayloadService {
     /** The receiving thread's. */
     private long expected;
 
-    /** The gateway must have opened. */
-    Publishing(Gateway gateway, PublisherName name, long first) {
-        this.gateway = gateway;
+    /** Null until the client has sent a heartbeat or a message. */
+    private volatile Gateway gateway;
+
+    /** @param onceHeard gives the gateway, and is called when the client has shown that it has this session's name */
+    Publishing(Supplier<Gateway> onceHeard, PublisherName name, long first) {
+        this.onceHeard = onceHeard;
         this.name = name;
         this.first = first;
         this.expected = first;
@@ -43,7 +47,15 @@ final class Publishing implements PayloadService {
     }
 
     @Override
+    public void onHeard() {
+        if (gateway == null) {
+            gateway = onceHeard.get();
+        }
+    }
+
+    @Override
     public void accept(byte[] payload) throws InterruptedException {
+        onHeard();
         if (payload.length <= Long.BYTES || ByteBuffer.wrap(payload).getLong() != expected) {
             throw new KestrelException(
                     "The next packet must hold the number " + expected + " in 8 bytes, and then a message.");

@@ -11,6 +11,9 @@ sealed interface Service permits PayloadService, FeedSession {
     /** The sequence number of the first packet. */
     long first();
 
+    /** Takes a Client Heartbeat, on the receiving thread. */
+    default void onHeard() {}
+
     /** Takes the payload of an Unsequenced Data packet, on the receiving thread. It may wait for room. */
     void accept(byte[] payload) throws InterruptedException;
 

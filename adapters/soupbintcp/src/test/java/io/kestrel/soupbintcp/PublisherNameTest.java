@@ -43,7 +43,7 @@ class PublisherNameTest {
                                 0,
                                 0,
                                 false))
-                        .filter(holder -> name.isCurrent(holder) || name.wasResumedBy(holder)))
+                        .filter(holder -> name.isCurrent(holder) || name.precedes(holder, 1)))
                 .isEmpty();
     }
 

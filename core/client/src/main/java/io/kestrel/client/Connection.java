@@ -8,6 +8,7 @@ import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.Open;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Request;
@@ -86,7 +87,7 @@ public final class Connection implements AutoCloseable {
 
     /** Starts to take over a client ID. Any earlier publisher of it, in any process, is fenced; if a later one has it by then, this one is. */
     public Publisher publisher(int client, Publisher.Listener listener) {
-        return open(client, false, listener);
+        return openFor(client, false, clock.nanoTime(), listener);
     }
 
     /**
@@ -95,7 +96,7 @@ public final class Connection implements AutoCloseable {
      * other bytes is told {@link Failure#CONFLICT}, and is shut out for good.
      */
     public Publisher twin(int client, Publisher.Listener listener) {
-        return open(client, true, listener);
+        return openFor(client, true, clock.nanoTime(), listener);
     }
 
     /**
@@ -103,10 +104,24 @@ public final class Connection implements AutoCloseable {
      * way it ends unless the client ID is still as that holder says.
      */
     public Publisher resume(Holder holder, Publisher.Listener listener) {
-        boolean twin = holder.kind() == HolderQuery.Kind.TWINS;
-        FenceRequest opening =
-                twin ? FenceRequest.takingOver(holder, 0) : FenceRequest.resuming(holder, 0, clock.nanoTime());
-        return open(holder.client(), new SequenceWindow(twin, holder.lastSequenced()), opening, listener);
+        FenceRequest opening = holder.kind() == HolderQuery.Kind.TWINS
+                ? FenceRequest.takingOver(holder, 0)
+                : FenceRequest.resuming(holder, 0, clock.nanoTime(), Open.Resumer.SUCCESSOR);
+        return open(holder, opening, listener);
+    }
+
+    /** For a relay: as {@link #publisher} or {@link #twin}, for a program that began to open at that time by the host's clock. */
+    public Publisher openFor(int client, boolean twin, long beganNs, Publisher.Listener listener) {
+        return open(client, new SequenceWindow(twin, 0), new FenceRequest(beganNs, 0), listener);
+    }
+
+    /**
+     * For a relay: as {@link #resume}, for the very program that the holder names. That is no event, and a twin joins whichever twins
+     * have the client ID. If an earlier relay has won with the same holder and nonce, this takes that one's place without a fence.
+     * So no relay may publish until the program has saved the new holder.
+     */
+    public Publisher resumeFor(Holder holder, int nonce, Publisher.Listener listener) {
+        return open(holder, FenceRequest.ofSameProgram(holder, nonce, clock.nanoTime()), listener);
     }
 
     /** Asks the leader of that epoch to hand over to a node, or to any if it is negative. Needs an admin key. It has no timeout, and no later leader acts on it. */
@@ -236,6 +251,11 @@ public final class Connection implements AutoCloseable {
         return hasLeader ? Optional.empty() : members.versionMismatch();
     }
 
+    /** How much may be unanswered at present, as {@link Request#costBytes} counts. */
+    public long creditBytes() {
+        return requests.credit.bytes();
+    }
+
     public int maxPayloadBytes() {
         return maxPayloadBytes;
     }
@@ -273,6 +293,10 @@ public final class Connection implements AutoCloseable {
         }
     }
 
+    long streamId() {
+        return leader.streamId;
+    }
+
     long history() {
         return leader.history;
     }
@@ -284,9 +308,9 @@ public final class Connection implements AutoCloseable {
                 .orElse(null);
     }
 
-    private Publisher open(int client, boolean twin, Publisher.Listener listener) {
-        FenceRequest opening = new FenceRequest(clock.nanoTime(), 0, FenceRequest.ANEW);
-        return open(client, new SequenceWindow(twin, 0), opening, listener);
+    private Publisher open(Holder from, FenceRequest opening, Publisher.Listener listener) {
+        SequenceWindow window = new SequenceWindow(from.kind() == HolderQuery.Kind.TWINS, from.lastSequenced());
+        return open(from.client(), window, opening, listener);
     }
 
     Publisher open(int client, SequenceWindow window, FenceRequest opening, Publisher.Listener listener) {
@@ -325,7 +349,7 @@ public final class Connection implements AutoCloseable {
     public CompletableFuture<Holder> askHolder(int client) {
         long askedNs = clock.nanoTime();
         return askHolder(client, HolderQuery.FENCE)
-                .thenApply(value -> Holder.of(client, history(), value, askedNs))
+                .thenApply(value -> Holder.of(client, streamId(), history(), value, askedNs))
                 .thenCombine(askLastSequenced(client), Holder::withLastSequenced);
     }
 

@@ -268,7 +268,7 @@ final class Cursor {
             directory.learn(list != null && list.isMadeSince(history.id()) ? list : null);
         }
         message.isTimeUncertain |= record.type() == Frame.UNCERTAIN_TIMESTAMP;
-        if (filter.passesEvents() && Frame.isEvent(record.type()) && record.framePosition() >= position && !tooEarly) {
+        if (filter.passesEvents() && Frame.isEvent(record) && record.framePosition() >= position && !tooEarly) {
             if (live && backlog.isStale(frames.batchPosition())) {
                 handOverLate(handler);
             } else {

@@ -14,7 +14,7 @@ public record Event(Kind kind, long position, long nextPosition, long timeNs, in
     public static final int NO_CLIENT = -1;
 
     public enum Kind {
-        /** A gateway has taken the client ID over, or a twin has joined it. One opening may be reported twice, before its first message. */
+        /** A gateway has taken the client ID over, or a twin has joined it. A living C program's resume is none. One opening may be reported twice, before its first message. */
         OPENED,
         /** The gateway's client has been closed. */
         CLOSED,

@@ -1,9 +1,12 @@
 package io.kestrel.client;
 
 import io.kestrel.log.Ring;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Answer;
+import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,22 +17,28 @@ final class FenceRequest {
     /** A ticket is good for this long, and for twice as long as it took to get, so that a slow cluster can be opened too. */
     private static final long TICKET_NS = TimeUnit.SECONDS.toNanos(1);
 
-    static final int ANEW = -1;
+    private static final long NO_REQUEST = -1;
 
     private final long beganNs;
-    /** That of the publisher which this one resumes, or {@link #ANEW}. */
-    private final int resumeCode;
+    /** Null unless it may have the ID only as a lone holder's successor. */
+    private Open.Resumer resumer;
+    /** The nonce that the program has saved, if it has. Otherwise the resume draws one. */
+    private OptionalInt savedNonce = OptionalInt.empty();
 
     /** The number of the first message that is to follow, or 0. */
     long firstSeq;
     /** The one holder from which it may take the ID, or null for any. */
     private Holder expected;
+    /** That holder's, unless this is a twin which has found that others have joined since. */
+    int expectedGeneration;
     /** Nobody waits for the ID after this, so it is not asked for. */
     long deadlineNs = Long.MAX_VALUE;
     /** Whether a request is in the outbox. */
     boolean isAsking;
     /** That of this publisher's own fence, or 0 if it has none yet. */
     int generation;
+    /** The stream of that fence. */
+    long streamId;
     /** The resume code in its fence. */
     int ownCode;
     /** Whether that fence may be from before the cluster's version was 9. */
@@ -47,29 +56,41 @@ final class FenceRequest {
 
     private long askedNs;
 
-    /** Where the request is in the outbox, while {@link #isAsking}. */
-    private long requestAt;
-    /** A fence that another leader appended for it may be in the stream. */
+    /** Where its {@link Request#OPEN} is in the outbox, while {@link #isAsking}. */
+    private long requestAt = NO_REQUEST;
+    /** A fence that another leader or an earlier relay had appended for it may be in the stream. */
     private boolean mayHaveWon;
+    /** How it ends if its next request is not recognised as the winner; null until it has looked at the holder. */
+    Failure endIfUnrecognised;
     /** Set before a request with a ticket leaves. A ticket is void by the deadline, so whoever finds it false then may rely on it. */
     private volatile boolean mayFence;
 
-    FenceRequest(long beganNs, long firstSeq, int resumeCode) {
+    FenceRequest(long beganNs, long firstSeq) {
         this.beganNs = beganNs;
         this.firstSeq = firstSeq;
-        this.resumeCode = resumeCode;
     }
 
     static FenceRequest takingOver(Holder holder, long firstSeq) {
-        return new FenceRequest(holder.askedNs(), firstSeq, ANEW).onlyFrom(holder);
+        return new FenceRequest(holder.askedNs(), firstSeq).onlyFrom(holder);
     }
 
-    static FenceRequest resuming(Holder holder, long firstSeq, long nowNs) {
-        return new FenceRequest(nowNs, firstSeq, holder.resumeCode()).onlyFrom(holder);
+    static FenceRequest resuming(Holder holder, long firstSeq, long nowNs, Open.Resumer resumer) {
+        FenceRequest request = new FenceRequest(nowNs, firstSeq).onlyFrom(holder);
+        request.resumer = resumer;
+        return request;
+    }
+
+    static FenceRequest ofSameProgram(Holder holder, int nonce, long nowNs) {
+        Open.Resumer resumer = holder.kind() == HolderQuery.Kind.TWINS ? null : Open.Resumer.SAME_PROGRAM;
+        FenceRequest request = resuming(holder, 0, nowNs, resumer);
+        request.savedNonce = OptionalInt.of(nonce);
+        request.mayHaveWon = true;
+        return request;
     }
 
     private FenceRequest onlyFrom(Holder holder) {
         expected = holder;
+        expectedGeneration = holder.generation();
         // The leader then fences nobody unless it has all that the holder was told is sequenced.
         firstSeq = Math.max(firstSeq, holder.lastSequenced() + 1);
         return this;
@@ -85,36 +106,57 @@ final class FenceRequest {
         return expected != null && expected.history() != presentHistory;
     }
 
+    /** Whether the cluster has been formatted again since that holder. */
+    boolean expectsOtherStream(long presentStreamId) {
+        return expected != null && StreamId.differ(expected.streamId(), presentStreamId);
+    }
+
     /** Whether that ticket lacks a fence of the expected holder. An ID is freed only if it has never had a message. */
     boolean showsRollback(long ticket) {
-        return knownLastSeq() > 0 && Open.generation(ticket) < expected.generation();
+        return knownLastSeq() > 0 && Open.generation(ticket) < expectedGeneration;
     }
 
     /** A single publisher's token. */
     long tokenFrom(long random) {
-        return Open.token(resumeCode == ANEW ? random : Open.withResumeCode(random, resumeCode));
-    }
-
-    /** A single publisher's token, once it has a ticket. */
-    long tokenWith(long token, long ticket, long history, long nowNs) {
-        return resumes() && ticket != Open.NO_TICKET
-                ? Open.resumptionToken(token, ticket, nowNs - beganNs, history)
-                : token;
+        return resumes()
+                ? Open.resumptionToken(
+                        expected.resumeCode(),
+                        savedNonce.orElse((int) random),
+                        expectedGeneration,
+                        expected.history(),
+                        resumer)
+                : Open.token(random);
     }
 
     /** Whether it may have the ID only as its holder's successor. */
     boolean resumes() {
-        return resumeCode != ANEW;
+        return resumer != null;
+    }
+
+    /** Whether it acts for the very program that the expected holder names. */
+    boolean isOfSameProgram() {
+        return savedNonce.isPresent() || resumer == Open.Resumer.SAME_PROGRAM;
     }
 
     /** Whether that ticket shows that the ID has been opened since the one holder that this opening may displace. */
     boolean isOvertaken(long ticket) {
-        return expected != null && Open.generation(ticket) != expected.generation();
+        return expected != null && Open.generation(ticket) != expectedGeneration;
     }
 
-    /** Whether the fence that has overtaken this opening may be its own. A leader recognises only those that resume nothing. */
-    boolean mayBeOwnFence(long ticket) {
-        return resumes() && mayHaveWon && Open.generation(ticket) == expected.generation() + 1;
+    /** Whether the fence of that generation may be this opening's own. */
+    boolean mayHaveWon(int presentGeneration) {
+        return mayHaveWon && presentGeneration == expectedGeneration + 1;
+    }
+
+    /** It waits for the answer to a question, which has no ticket. */
+    void onLooking() {
+        requestAt = NO_REQUEST;
+    }
+
+    /** The leader's answer to that question, or to the request after it, has shown that another has the ID. */
+    void onRivalFound() {
+        isNotResumed = resumes();
+        mayFence = false;
     }
 
     /** For any thread: whether a request of its has taken the ID from another, or may yet, for all that it knows. */
@@ -134,7 +176,7 @@ final class FenceRequest {
         keepsTicket = kind == Answer.HOLDER;
         isNotResumed = kind == Answer.LOST
                 || ((kind == Answer.FENCED || kind == Answer.OPEN_AGAIN) && value == Open.NOT_RESUMED)
-                || (kind == Answer.RACED && resumes() && isOvertaken(value) && !mayBeOwnFence(value));
+                || (kind == Answer.RACED && resumes() && isOvertaken(value) && !mayHaveWon(Open.generation(value)));
         mayFence = kind == Answer.OPENED
                 || (mayHaveWon && kind != Answer.FENCED && kind != Answer.LOST && kind != Answer.OPEN_AGAIN);
     }
@@ -143,12 +185,11 @@ final class FenceRequest {
         if (Request.seq(ring, request) != Open.NO_TICKET) {
             mayFence = true;
         }
-        int options = (resumes() ? Open.RESUMES : Open.NEXT_CODE)
+        int options = (resumes() ? Open.RESUMES | Open.HAS_NONCE : Open.NEXT_CODE)
+                | (isOfSameProgram() ? Open.SAME_PROGRAM : 0)
                 | (usesReserve ? Open.USES_RESERVE : 0)
                 | (expected != null ? Open.ONE_GENERATION : 0)
-                | (resumes() && expected != null && expected.predatesRaise() && knownLastSeq() == 0
-                        ? Open.MAY_BE_FREED
-                        : 0);
+                | (resumes() && expected.predatesRaise() && knownLastSeq() == 0 ? Open.MAY_BE_FREED : 0);
         waitedNs = keepsTicket ? waitedNs : nowNs - beganNs;
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
         Open.putTerms(ring, request, waitedNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq, options);
@@ -158,8 +199,8 @@ final class FenceRequest {
     }
 
     /** The log's clock may have stood still between two leaders, so the new one cannot tell how old the last one's ticket is. */
-    void onNewLeader(Ring ring) {
-        if (isAsking) {
+    void voidTicket(Ring ring) {
+        if (isAsking && requestAt != NO_REQUEST) {
             Open.voidTicket(ring, requestAt);
         }
     }

@@ -24,8 +24,8 @@ final class GatewayOpener {
 
     private record TimeRequest(GatewayState gatewayState, long timeNs) {}
 
-    /** The value of a leader's answer, and the history in which it leads. */
-    private record Reply(long value, long history) {}
+    /** The value of a leader's answer, and the stream and history in which it leads. */
+    private record Reply(long value, long streamId, long history) {}
 
     private record Question(int client, long query, CompletableFuture<Reply> answer) {
         void abandon() {
@@ -88,13 +88,14 @@ final class GatewayOpener {
     }
 
     /** Any thread that may block. */
-    Holder holder(int client) {
+    Tenure tenure(int client) {
         long askedNs = clock.nanoTime();
         CompletableFuture<Reply> fence = ask(client, HolderQuery.FENCE);
         CompletableFuture<Reply> lastSeq = ask(client, HolderQuery.LAST_SEQ);
         try {
-            return Holder.of(client, fence.join().history(), fence.join().value(), askedNs)
-                    .withLastSequenced(lastSeq.join().value());
+            Reply reply = fence.join();
+            Holder holder = Holder.of(client, reply.streamId, reply.history, reply.value, askedNs);
+            return Tenure.of(holder.withLastSequenced(lastSeq.join().value()), reply.value);
         } catch (CompletionException _) {
             Rejection claimed = diagnosis.rejection();
             String reason = Objects.requireNonNullElse(handOver.ended, diagnosis.causeOr(NOT_SENT));
@@ -187,7 +188,7 @@ final class GatewayOpener {
             var _ = connection.askHolder(question.client, question.query).whenComplete((value, closed) -> {
                 unansweredQuestions--;
                 if (closed == null) {
-                    question.answer.complete(new Reply(value, connection.history()));
+                    question.answer.complete(new Reply(value, connection.streamId(), connection.history()));
                 } else {
                     question.abandon();
                 }

@@ -133,9 +133,9 @@ final class GatewayWorker extends AbstractWorker {
     }
 
     /** Any thread. */
-    Holder holder(int client) {
+    Tenure tenure(int client) {
         requireMayBlock();
-        return opener.holder(client);
+        return opener.tenure(client);
     }
 
     /** Any thread, once that gateway has opened. */

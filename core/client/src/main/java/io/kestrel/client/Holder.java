@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.HolderQuery;
 
 /**
@@ -14,6 +15,7 @@ import io.kestrel.transport.HolderQuery;
  * @param askedNs when the question was asked, by this process's monotonic clock. Only a take-over uses it.
  * @param predatesRaise whether the cluster's version was still below 9. Until then a revocation may free an ID that has had no message
  *     and leave no trace of its generations, so such a holder cannot always be resumed later.
+ * @param streamId the stream in which all this holds, or {@link StreamId#UNKNOWN} in a holder that release 0.3.0 saved
  */
 public record Holder(
         int client,
@@ -23,13 +25,27 @@ public record Holder(
         int resumeCode,
         long lastSequenced,
         long askedNs,
-        boolean predatesRaise) {
+        boolean predatesRaise,
+        long streamId) {
+    /** For a holder that was saved without its stream. */
+    public Holder(
+            int client,
+            HolderQuery.Kind kind,
+            long history,
+            int generation,
+            int resumeCode,
+            long lastSequenced,
+            long askedNs,
+            boolean predatesRaise) {
+        this(client, kind, history, generation, resumeCode, lastSequenced, askedNs, predatesRaise, StreamId.UNKNOWN);
+    }
+
     public Holder withLastSequenced(long seq) {
-        return new Holder(client, kind, history, generation, resumeCode, seq, askedNs, predatesRaise);
+        return new Holder(client, kind, history, generation, resumeCode, seq, askedNs, predatesRaise, streamId);
     }
 
     /** From the leader's answer to {@link HolderQuery#FENCE}. The last number is yet to be added. */
-    static Holder of(int client, long history, long answer, long askedNs) {
+    static Holder of(int client, long streamId, long history, long answer, long askedNs) {
         return new Holder(
                 client,
                 HolderQuery.kind(answer),
@@ -38,6 +54,7 @@ public record Holder(
                 HolderQuery.resumeCode(answer),
                 0,
                 askedNs,
-                (answer & HolderQuery.RAISED) == 0);
+                (answer & HolderQuery.RAISED) == 0,
+                streamId);
     }
 }

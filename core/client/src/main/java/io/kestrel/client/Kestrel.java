@@ -9,6 +9,7 @@ import io.kestrel.log.From;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.Open;
 import io.kestrel.transport.os.WorkerThread;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -117,7 +118,12 @@ public final class Kestrel implements AutoCloseable {
      * @throws KestrelException if no leader answers within the timeout
      */
     public Holder holder(int client) {
-        return workerFor(client, false).holder(client);
+        return tenure(client).holder();
+    }
+
+    /** As {@link #holder}, with what a relay needs besides. */
+    public Tenure tenure(int client) {
+        return workerFor(client, false).tenure(client);
     }
 
     /**
@@ -133,14 +139,19 @@ public final class Kestrel implements AutoCloseable {
      * As {@link #takeOver}, but in that gateway's place: a standby that began to open after that one still counts as
      * newer. {@link Gateway#lastSequenced} throws {@link NotResumedException} if the ID is no longer that gateway's.
      *
-     * <p>If a change of leader leaves it unknown whether the one opening since was this gateway's, it ends as
-     * {@link Failure#OPEN_AGAIN}; ask for the holder again.
+     * <p>Of several that resume from one holder, one wins and the rest are fenced, whichever answers are lost. Until the cluster's
+     * version is 10, a leader may be unable to say which has won. The gateway then ends as {@link Failure#OPEN_AGAIN}; ask for the holder again.
      */
     public Gateway resume(Holder holder, long firstSeq) {
+        return resume(holder, firstSeq, Open.Resumer.SUCCESSOR);
+    }
+
+    /** As {@link #resume(Holder, long)}, for a relay that publishes for another program. */
+    public Gateway resume(Holder holder, long firstSeq, Open.Resumer resumer) {
         return open(
                 holder.client(),
                 false,
-                FenceRequest.resuming(holder, firstSeq, host.clock().nanoTime()));
+                FenceRequest.resuming(holder, firstSeq, host.clock().nanoTime(), resumer));
     }
 
     /**
@@ -298,7 +309,7 @@ public final class Kestrel implements AutoCloseable {
     }
 
     private Gateway open(int client, boolean twin, long firstSeq) {
-        return open(client, twin, new FenceRequest(host.clock().nanoTime(), firstSeq, FenceRequest.ANEW));
+        return open(client, twin, new FenceRequest(host.clock().nanoTime(), firstSeq));
     }
 
     private synchronized Gateway open(int client, boolean twin, FenceRequest fenceRequest) {

@@ -31,7 +31,7 @@ final class KnownLeader {
      * That of the first leader that has answered a request. Numbers and positions mean nothing in another stream. Until that answer, the
      * stream's founding may be uncommitted, and the next leader may draw another ID.
      */
-    private long streamId = StreamId.UNKNOWN;
+    long streamId = StreamId.UNKNOWN;
 
     private long leadersStreamId = StreamId.UNKNOWN;
     /** A node that has said since that it leads, but with which this client has no pipe; or null. */

@@ -10,7 +10,14 @@ import io.kestrel.transport.Request;
 import org.agrona.concurrent.NanoClock;
 
 /** Writes the requests with which a connection's publishers ask for their client IDs, and acts on the answers. */
-record OpenRequests(Outbox outbox, Ring ring, NanoClock clock, Grant grant, long timeoutNs, PublisherTable publishers) {
+record OpenRequests(
+        Outbox outbox,
+        Ring ring,
+        NanoClock clock,
+        Grant grant,
+        long timeoutNs,
+        PublisherTable publishers,
+        CommandRequests commands) {
     private static final String TABLE_FULL = "the cluster has no room for another client ID; use one that it knows";
     private static final String ONLY_RESERVE_LEFT = TABLE_FULL + ", or try a key for at most "
             + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
@@ -26,7 +33,6 @@ record OpenRequests(Outbox outbox, Ring ring, NanoClock clock, Grant grant, long
     /** The caller must have found room in the outbox. */
     void add(Publisher publisher, long ticket) {
         long nowNs = clock.nanoTime();
-        publisher.onTicket(ticket, nowNs);
         // Any positive token asks for a twin's, which the leader makes from the generation.
         long token = publisher.window.twin ? 1 : publisher.token;
         long at = outbox.add(publisher.key, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
@@ -41,11 +47,16 @@ record OpenRequests(Outbox outbox, Ring ring, NanoClock clock, Grant grant, long
         boolean wasResent = !outbox.firstWasSentOnce();
         outbox.removeFirst();
         publisher.opening.onAnswer(kind, ticket, value, wasResent);
-        if (kind == Answer.RACED && publisher.opening.expectsOtherHistory(publisher.history())) {
+        if (kind == Answer.RACED && publisher.opening.expectsOtherStream(publisher.streamId())) {
+            publisher.opening.onRivalFound();
+            publisher.end(Failure.OTHER_STREAM);
+        } else if (kind == Answer.RACED && publisher.opening.expectsOtherHistory(publisher.history())) {
             publisher.opening.isNotResumed = publisher.opening.resumes();
             publisher.end(Failure.LOST);
         } else if (kind == Answer.RACED && publisher.opening.isOvertaken(value)) {
-            onOvertaken(publisher, value);
+            if (onOvertaken(publisher, value)) {
+                return;
+            }
         } else if (kind == Answer.RACED && publisher.wantsToOpen(clock.nanoTime())) {
             add(publisher, value);
             return;
@@ -94,14 +105,57 @@ record OpenRequests(Outbox outbox, Ring ring, NanoClock clock, Grant grant, long
         }
     }
 
-    /** That ticket has another generation than the one holder which the opening may displace. */
-    private static void onOvertaken(Publisher publisher, long ticket) {
-        if (publisher.opening.showsRollback(ticket)) {
+    /** That ticket has another generation than the one holder which the opening may displace. Returns whether it goes on asking. */
+    private boolean onOvertaken(Publisher publisher, long ticket) {
+        FenceRequest opening = publisher.opening;
+        boolean mayHaveWon = opening.mayHaveWon(Open.generation(ticket));
+        if (opening.showsRollback(ticket)) {
             publisher.onRollback();
-        } else if (Open.generation(ticket) == 0 && publisher.opening.resumes()) {
+        } else if (Open.generation(ticket) == 0 && (opening.resumes() || opening.isOfSameProgram())) {
             publisher.end(Failure.OPEN_AGAIN, NOTHING_TO_RESUME);
+        } else if (mayHaveWon && opening.endIfUnrecognised == Failure.OPEN_AGAIN) {
+            publisher.end(Failure.OPEN_AGAIN);
+        } else if (mayHaveWon && opening.endIfUnrecognised == Failure.FENCED) {
+            endAsFenced(publisher);
+        } else if (publisher.window.twin ? mayHaveWon || opening.isOfSameProgram() : mayHaveWon && opening.resumes()) {
+            opening.onLooking();
+            var _ = commands.ask(Request.ASK_HOLDER, publisher.client(), HolderQuery.FENCE)
+                    .thenAccept(holder -> onHolder(publisher, ticket, holder));
+            return true;
         } else {
-            publisher.end(publisher.opening.mayBeOwnFence(ticket) ? Failure.OPEN_AGAIN : Failure.FENCED);
+            publisher.end(Failure.FENCED);
         }
+        return false;
+    }
+
+    /**
+     * A twin displaces no twin, so it goes on from whichever have the ID. A lone resume asks the leader whether the fence has its nonce, by
+     * repeating its request under a ticket that cannot win. Until the raise, a leader or the relay that made the fence may be too old to tell.
+     */
+    private void onHolder(Publisher publisher, long ticket, long holder) {
+        FenceRequest opening = publisher.opening;
+        HolderQuery.Kind kind = HolderQuery.kind(holder);
+        opening.isAsking = false;
+        publisher.attend();
+        if (opening.expectsOtherHistory(publisher.history()) || publisher.state() != Publisher.State.OPENING) {
+            // The next request, if there is one, ends it.
+            return;
+        }
+        if (publisher.window.twin && kind == HolderQuery.Kind.TWINS) {
+            opening.expectedGeneration = HolderQuery.generation(holder);
+        } else if (opening.resumes()
+                && kind == HolderQuery.Kind.RESUMED_GATEWAY
+                && HolderQuery.resumeCode(holder) == Open.resumeCode(publisher.token)) {
+            opening.endIfUnrecognised = (holder & HolderQuery.KNOWS_NONCES) != 0 ? Failure.FENCED : Failure.OPEN_AGAIN;
+            add(publisher, ticket - Open.generation(ticket) + opening.expectedGeneration);
+            opening.voidTicket(ring);
+        } else {
+            endAsFenced(publisher);
+        }
+    }
+
+    private static void endAsFenced(Publisher publisher) {
+        publisher.opening.onRivalFound();
+        publisher.end(Failure.FENCED);
     }
 }

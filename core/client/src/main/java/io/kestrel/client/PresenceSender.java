@@ -82,12 +82,6 @@ final class PresenceSender {
         }
     }
 
-    /** A resumption that has had no answer may have the token of another that has won, and must not report that one as closed. */
-    private static boolean isReported(Publisher publisher, boolean isClosing) {
-        return publisher.state() == Publisher.State.OPEN
-                || (publisher.state() == Publisher.State.OPENING && !(isClosing && publisher.opening.resumes()));
-    }
-
     private boolean mayLead(NodeSession node) {
         return node.session() != null && (node == leader.line || leader.isInDoubt());
     }
@@ -104,7 +98,7 @@ final class PresenceSender {
         boolean isBegun = false;
         for (int i = 0; i < publishers.size(); i++) {
             Publisher publisher = publishers.get(i);
-            if (!isReported(publisher, isClosing)) {
+            if (publisher.state() != Publisher.State.OPEN && publisher.state() != Publisher.State.OPENING) {
                 continue;
             }
             if (!isBegun) {

@@ -137,7 +137,8 @@ public final class Publisher {
                 window.twin ? 0 : opening.ownCode,
                 lastSequenced(),
                 nowNs,
-                opening.predatesRaise);
+                opening.predatesRaise,
+                opening.streamId);
     }
 
     /** Whether it has ended because the cluster does not know the client ID to be that of the publisher which it was to resume. */
@@ -255,8 +256,13 @@ public final class Publisher {
     /** Reports the oldest offer that has had no outcome, which is that message, before its deadline. */
     void timeOutOldest(MessageCopy message) {
         connection.requests.lateAnswers.add(serial, message, LateAnswers.NONE);
+        timeOutOldest(message.seq);
+    }
+
+    /** For an owner with deadlines of its own: reports the oldest offer that has had no outcome, and has that number, as if its time had run out. */
+    public void timeOutOldest(long seq) {
         attend();
-        outcomes.timeOutOldest(message.seq);
+        outcomes.timeOutOldest(seq);
     }
 
     /** Whether it has ended, and nothing more is to be sent for it or told to it. */
@@ -280,10 +286,6 @@ public final class Publisher {
         return state == State.OPENING && nowNs < opening.deadlineNs;
     }
 
-    void onTicket(long ticket, long nowNs) {
-        token = opening.tokenWith(token, ticket, connection.history(), nowNs);
-    }
-
     void onOpened(long lastSeq, int generation) {
         state = state == State.OPENING ? State.OPEN : state;
         openedInHistory = history();
@@ -292,6 +294,7 @@ public final class Publisher {
         opening.obstacle = null;
         opening.deadlineNs = Long.MAX_VALUE;
         opening.generation = generation;
+        opening.streamId = streamId();
         window.onReached(lastSeq);
         attend();
     }
@@ -317,6 +320,11 @@ public final class Publisher {
     /** Once open: whether the cluster is known to have accepted a loss since. The {@link #state} shows that only once a message is answered, or the time is asked for. */
     public boolean precedesLoss() {
         return history() != openedInHistory;
+    }
+
+    /** The connection's stream, once a leader has answered. */
+    long streamId() {
+        return connection.streamId();
     }
 
     /** The ID of the history in which the connection's leader is. */

@@ -63,8 +63,8 @@ final class RequestTracker {
         // All of the outbox may time out, and no entry is smaller than this.
         this.lateAnswers = new LateAnswers(options.outboxBytes() / Request.bytes(Long.BYTES));
         this.messages = new MessageSettler(outbox, ring, credit, lateAnswers);
-        this.openings = new OpenRequests(outbox, ring, host.clock(), grant, timeoutNs, publishers);
         this.commands = new CommandRequests(outbox, ring, host.clock(), grant, timeoutNs);
+        this.openings = new OpenRequests(outbox, ring, host.clock(), grant, timeoutNs, publishers, commands);
     }
 
     static void requireMayPublish(Grant grant, int client) {
@@ -147,7 +147,7 @@ final class RequestTracker {
     }
 
     void onNewLeader() {
-        publishers.all.forEach(publisher -> publisher.opening.onNewLeader(ring));
+        publishers.all.forEach(publisher -> publisher.opening.voidTicket(ring));
         publishers.all.forEach(Publisher::endIfTimeRequestIsLost);
     }
 

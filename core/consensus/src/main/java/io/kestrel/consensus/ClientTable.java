@@ -2,6 +2,7 @@ package io.kestrel.consensus;
 
 import io.kestrel.log.Appender;
 import io.kestrel.log.Batch;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Invariant;
@@ -187,10 +188,24 @@ public final class ClientTable implements LogState {
 
     /** @param history the ID of the leader's history, the only one in which the new holder counts */
     public ClientRecord appendFence(Appender appender, int id, long token, long beganNs, long keyId, long history) {
+        return appendFence(appender, id, token, beganNs, keyId, history, false);
+    }
+
+    /**
+     * @param isSameProgram whether the present holder's program goes on under this fence. That is no event, unless the stream has
+     *     reported the program as gone, or an earlier release, which would show it as one, may yet read the log.
+     */
+    public ClientRecord appendFence(
+            Appender appender, int id, long token, long beganNs, long keyId, long history, boolean isSameProgram) {
         ClientRecord old = get(id);
         int generation = generationOf(id) + 1;
         Holder holder = new Holder(token, beganNs, old == null || old.opener == keyId ? keyId : 0, history);
-        int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, ReplicatedState.FENCE_BYTES));
+        boolean isQuiet = isSameProgram && !old.hasDeparted() && knowsNonces();
+        int bytes = isQuiet ? Frame.FENCE_FLAGS + Long.BYTES : ReplicatedState.FENCE_BYTES;
+        int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, bytes));
+        if (isQuiet) {
+            appender.buffer().putLong(payload + Frame.FENCE_FLAGS, Frame.QUIET_FENCE);
+        }
         holder.write(appender.buffer(), payload);
         (old == null ? Holder.NOBODY : old.holder()).write(appender.buffer(), payload + Holder.BYTES);
         appender.buffer().putLong(payload + Holder.FENCE_READING, time.lastNs());
@@ -206,9 +221,9 @@ public final class ClientTable implements LogState {
         fenceListener = listener;
     }
 
-    /** A fence for the same publisher, which stays exactly as old as it was. */
-    public void appendResumption(Appender appender, ClientRecord client, long token, long keyId) {
-        appendFence(appender, client.id, token, client.beganNs, keyId, client.history);
+    /** Whether every leader and relay from now on knows a resume by its nonce, and every reader a quiet fence. */
+    public boolean knowsNonces() {
+        return version.inForce() >= ClusterVersion.RELEASE_0_4;
     }
 
     public int size() {

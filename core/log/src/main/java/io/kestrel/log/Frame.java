@@ -66,6 +66,12 @@ public final class Frame {
      */
     public static final int SKIPPED = 255;
 
+    /** Where a fence's payload has 8 bytes of flags, if it is that long. */
+    public static final int FENCE_FLAGS = 72;
+
+    /** A fence's flag, from the cluster's version 10: the program that had the client ID goes on, so this is no event. */
+    public static final long QUIET_FENCE = 1;
+
     public static final int CLIENT = 4;
     public static final int SEQ = 8;
     private static final int LENGTH_BITS = 24;
@@ -94,9 +100,19 @@ public final class Frame {
         return type == MESSAGE || type == TOPIC_MESSAGE;
     }
 
-    /** Whether subscribers that ask for events are shown that type. */
+    /** Whether a frame of that type may be an event. */
     public static boolean isEvent(int type) {
         return type == FENCE || type == GATEWAY_EVENT || type == TIME_EVENT;
+    }
+
+    /** Whether subscribers that ask for events are shown the batch's current frame. */
+    public static boolean isEvent(Batch frame) {
+        return isEvent(frame.type()) && !(frame.type() == FENCE && isQuietFence(frame));
+    }
+
+    private static boolean isQuietFence(Batch fence) {
+        return fence.payloadBytes() > FENCE_FLAGS
+                && (fence.buffer().getLong(fence.payloadOffset() + FENCE_FLAGS) & QUIET_FENCE) != 0;
     }
 
     /** How much of the stream a frame with that payload takes. */

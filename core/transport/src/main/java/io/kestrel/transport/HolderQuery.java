@@ -10,6 +10,14 @@ public final class HolderQuery {
     /** In the answer to {@link #FENCE}, above the resume code: as {@link Open#RAISED}. */
     public static final long RAISED = 1L << 30;
 
+    /** The cluster's version is at least 10, so every leader and relay from now on knows a resume by its nonce. */
+    public static final long KNOWS_NONCES = 1L << 29;
+
+    /** The log has reported the holder as closed or silent. */
+    public static final long DEPARTED = 1L << 28;
+
+    private static final int RESUMER_SHIFT = 26;
+    private static final int RESUMER_MASK = 3;
     private static final int FIELD_BITS = 31;
 
     /** Who has a client ID. The order is part of the wire format. */
@@ -36,6 +44,15 @@ public final class HolderQuery {
 
     public static long encode(Kind kind, int generation, int resumeCode) {
         return ((long) kind.ordinal() << FIELD_BITS | generation) << FIELD_BITS | resumeCode;
+    }
+
+    /** The bits that say who has made a {@link Kind#RESUMED_GATEWAY}. */
+    public static long encode(Open.Resumer resumer) {
+        return (long) resumer.ordinal() << RESUMER_SHIFT;
+    }
+
+    public static Open.Resumer resumer(long value) {
+        return Open.Resumer.values()[(int) (value >>> RESUMER_SHIFT) & RESUMER_MASK];
     }
 
     public static Kind kind(long value) {

@@ -32,7 +32,7 @@ public final class Open {
 
     /**
      * An option: the publisher will take no ticket of a later generation. So if this request is resent after it has won, it is told
-     * {@link Answer#OPENED} again. That does not hold for a resumption, whose token another may have.
+     * {@link Answer#OPENED} again. For a resumption that takes {@link #HAS_NONCE} too.
      */
     public static final int ONE_GENERATION = 4;
 
@@ -48,13 +48,30 @@ public final class Open {
      */
     public static final int MAY_BE_FREED = 16;
 
+    /** An option: the resumption's token is a {@link #resumptionToken}. Two of release 0.3.0 may have the same token. */
+    public static final int HAS_NONCE = 32;
+
+    /** An option: the request is from {@link Resumer#SAME_PROGRAM}. From the cluster's version 10, its fence is no event. */
+    public static final int SAME_PROGRAM = 64;
+
+    /** Who resumes a publisher. The order is part of the log's format. */
+    public enum Resumer {
+        /** Any program that has the publisher's holder. */
+        SUCCESSOR,
+        /** The program that has been that publisher all along, and has lost nothing of what it knew. */
+        SAME_PROGRAM,
+        /** A relay, for a client that may never hear of it. Once that client has answered, the relay resumes again as {@link #SAME_PROGRAM}. */
+        UNHEARD
+    }
+
     /** As many as fit in a SoupBinTCP session's name, beside the client ID. */
     public static final int RESUME_CODE_BITS = 19;
 
-    /** In a token: it resumes a publisher. Above its resume code are a ticket's time, at which it began, and then its turn. */
+    /** In a token: it resumes a publisher. Above its resume code are a nonce of 32 bits, and then its turn. */
     private static final long RESUMPTION = 1L << 62;
 
     private static final int TURN_SHIFT = RESUME_CODE_BITS + Integer.SIZE;
+    private static final int TURN_MASK = (1 << 11) - 1;
 
     private static final int WAITED_NS = Request.HEADER_BYTES;
     private static final int VALID_NS = WAITED_NS + Long.BYTES;
@@ -100,34 +117,29 @@ public final class Open {
         return (long) (Long.hashCode(history) & Integer.MAX_VALUE) << Integer.SIZE | generation;
     }
 
-    /** A single publisher's token, which says nothing of when it began. */
+    /** The token of a single publisher that resumes none. */
     public static long token(long random) {
         return random & ~RESUMPTION | Long.MIN_VALUE;
     }
 
     /**
-     * The token with which to resume a publisher under that ticket. The fence of a resumption keeps the publisher's first
-     * time, so this is where the log has the time by which two resumptions are ordered. Two that began in one millisecond
-     * differ in their turn, which is the low bits of the ticket's generation: only one request ever wins a generation.
-     *
-     * @param token its last, whose time is kept if it has one
-     * @param history shifts the turn, as generations are used again after a loss
+     * The token with which to resume the holder of that generation. The nonce tells it from a rival's, so the log itself says which
+     * resume has won. The turn tells it from the tokens of other generations and histories, and is shifted by the resumer.
+     * Release 0.3.0 has the same turn, unshifted, so its resumptions count as a {@link Resumer#SUCCESSOR}'s.
      */
-    public static long resumptionToken(long token, long ticket, long waitedNs, long history) {
-        int beganMs = (token & RESUMPTION) != 0
-                ? (int) (token >>> RESUME_CODE_BITS)
-                : (int) ((ticket >>> Integer.SIZE) - Math.ceilDiv(waitedNs, MILLISECOND_NS));
-        long turn = (long) generation(ticket) + Long.hashCode(history);
+    public static long resumptionToken(int resumeCode, int nonce, int generation, long history, Resumer resumer) {
+        long turn = ((long) generation + Long.hashCode(history) + resumer.ordinal()) & TURN_MASK;
         return Long.MIN_VALUE
                 | RESUMPTION
                 | turn << TURN_SHIFT
-                | Integer.toUnsignedLong(beganMs) << RESUME_CODE_BITS
-                | resumeCode(token);
+                | Integer.toUnsignedLong(nonce) << RESUME_CODE_BITS
+                | resumeCode;
     }
 
-    /** When the resumption with that token began at the earliest. After 24 days the time wraps round to the future. */
-    public static long resumedNs(long token, long timeNs) {
-        return issuedNs(token >>> RESUME_CODE_BITS << Integer.SIZE, timeNs);
+    /** For the token of the fence with that generation, which must be a resumption. */
+    public static Resumer resumer(long token, int generation, long history) {
+        int shift = ((int) (token >>> TURN_SHIFT) - (generation - 1) - Long.hashCode(history)) & TURN_MASK;
+        return shift < Resumer.values().length ? Resumer.values()[shift] : Resumer.SUCCESSOR;
     }
 
     public static boolean isResumption(long token) {

@@ -311,11 +311,11 @@ class FencingTest {
     @Test
     void publisherIsResumedAnyNumberOfTimesUntilAnotherHasTakenOver() {
         Caller original = first.awaitOpen(first.client.gateway(1));
-        second.awaitOpen(second.client.resume(original));
-        assertThat(first.publish(first.client.resume(original), "one")).isInstanceOf(Outcome.Sequenced.class);
+        Caller resumed = first.client.resume(second.awaitOpen(second.client.resume(original)));
+        assertThat(first.publish(resumed, "one")).isInstanceOf(Outcome.Sequenced.class);
         Caller standby = second.awaitOpen(second.client.gateway(1));
 
-        assertThat(first.publish(first.client.resume(original), "stale"))
+        assertThat(first.publish(first.client.resume(resumed), "stale"))
                 .isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.FENCED.reason()));
         assertThat(second.publish(standby, "two")).isInstanceOf(Outcome.Sequenced.class);
     }
@@ -433,15 +433,17 @@ class FencingTest {
 
     @Test
     void ofTwoThatResumeInOneMillisecondOnlyOneHoldsTheId() {
-        Caller original = first.awaitOpen(first.client.gateway(1));
+        Caller holder = first.awaitOpen(first.client.gateway(1));
         List<PlainClient> clients = List.of(clientWithFewRandomBits(), clientWithFewRandomBits());
         for (int round = 0; round < 10; round++) {
-            List<Caller> pair = clients.stream().map(it -> it.resume(original)).toList();
+            Holder saved = holder.holder();
+            List<Caller> pair = clients.stream().map(it -> it.resume(saved)).toList();
             rig.world.runFor(100 * MS);
 
             assertThat(pair.stream().map(it -> first.publish(it, "one")))
                     .filteredOn(Outcome.Sequenced.class::isInstance)
                     .hasSize(1);
+            holder = pair.stream().filter(Caller::hasOpened).findAny().orElseThrow();
         }
     }
 

@@ -5,8 +5,10 @@ import io.kestrel.log.From;
 import io.kestrel.log.StreamId;
 import io.kestrel.log.Topic;
 import io.kestrel.sim.world.Program;
+import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.Open;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -94,21 +96,28 @@ public final class PlainClient {
     }
 
     public Caller gateway(int client) {
-        return open(client, false, 0, FenceRequest.ANEW);
+        return open(client, false, 0);
     }
 
     public Caller gateway(int client, long firstSeq) {
-        return open(client, false, firstSeq, FenceRequest.ANEW);
+        return open(client, false, firstSeq);
     }
 
-    /** As a client of an earlier release resumes, by the code alone. */
+    /** From the holder that the gateway has at present. */
     public Caller resume(Caller earlier) {
-        return open(earlier.gatewayState.client, false, 0, earlier.resumeCode());
+        return resume(earlier.holder());
     }
 
     /** As {@link Kestrel#resume}. */
     public Caller resume(Holder holder) {
-        return open(holder, FenceRequest.resuming(holder, 0, host.clock().nanoTime()));
+        return open(holder, FenceRequest.resuming(holder, 0, host.clock().nanoTime(), Open.Resumer.SUCCESSOR));
+    }
+
+    /** As {@link Connection#resumeFor}. */
+    public Caller resumeFor(Holder holder, int nonce) {
+        FenceRequest request =
+                FenceRequest.ofSameProgram(holder, nonce, host.clock().nanoTime());
+        return new Caller(gatewayWorker.open(holder.client(), holder.kind() == HolderQuery.Kind.TWINS, request));
     }
 
     /** As {@link Kestrel#takeOver}. */
@@ -132,7 +141,7 @@ public final class PlainClient {
     }
 
     public Caller twin(int client) {
-        return open(client, true, 0, FenceRequest.ANEW);
+        return open(client, true, 0);
     }
 
     public void close() {
@@ -143,9 +152,9 @@ public final class PlainClient {
         return new Caller(gatewayWorker.open(holder.client(), false, fenceRequest));
     }
 
-    private Caller open(int client, boolean twin, long firstSeq, int resumeCode) {
+    private Caller open(int client, boolean twin, long firstSeq) {
         return new Caller(
-                gatewayWorker.open(client, twin, new FenceRequest(host.clock().nanoTime(), firstSeq, resumeCode)));
+                gatewayWorker.open(client, twin, new FenceRequest(host.clock().nanoTime(), firstSeq)));
     }
 
     /** As {@link Kestrel#subscribe}. It must be read with no patience. */

@@ -180,6 +180,15 @@ public final class HostMemory implements Memory {
         return new SocketInbox(listener(name), folder::trouble, bytes);
     }
 
+    /**
+     * As {@link #openInbox}, for a name that another process may take over meanwhile. The name stays when the inbox is closed, since no
+     * system call removes a name only if it is still one's own.
+     */
+    public Inbox openLastingInbox(String name, int bytes) {
+        return new SocketInbox(
+                new DescriptorListener(() -> listen(name), () -> isGone(name), () -> {}), folder::trouble, bytes);
+    }
+
     @Override
     public Roster openRoster(String name, int bytes) {
         return new SocketRoster(listener(name), bytes);

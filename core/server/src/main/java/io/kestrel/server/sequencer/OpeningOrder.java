@@ -3,7 +3,6 @@ package io.kestrel.server.sequencer;
 import io.kestrel.consensus.ClientRecord;
 import io.kestrel.consensus.LogClock;
 import io.kestrel.consensus.LoggedTime;
-import io.kestrel.transport.Open;
 
 /**
  * Decides by the log's clock whether a publisher that asks for a client ID, the challenger, began to open before its holder did.
@@ -28,23 +27,9 @@ final class OpeningOrder {
         this.inheritedNs = time.lastNs();
     }
 
-    /** @param beganNs the latest reading at which the challenger can have begun */
-    Challenger ofOpening(ClientRecord holder, long beganNs) {
-        return compare(beganNs, holder.beganNs());
-    }
-
-    /** To all others a resumed publisher is as old as ever. Only its own resumptions are ordered, by the times in their tokens. */
-    Challenger ofResumption(ClientRecord holder, long token, long beganNs, long nowNs) {
-        long resumedNs = Open.resumedNs(holder.token(), nowNs);
-        boolean hasWrapped = resumedNs > nowNs;
-        // The holder may be this very resumption, under the token of an earlier ticket whose answer was lost.
-        boolean beganTogether = resumedNs == Open.resumedNs(token, nowNs);
-        return !Open.isResumption(holder.token()) || hasWrapped || beganTogether
-                ? Challenger.NEWER
-                : compare(beganNs, resumedNs);
-    }
-
-    private Challenger compare(long challengerNs, long holderNs) {
+    /** @param challengerNs the latest reading at which the challenger can have begun */
+    Challenger ofOpening(ClientRecord holder, long challengerNs) {
+        long holderNs = holder.beganNs();
         if (challengerNs >= holderNs) {
             return Challenger.NEWER;
         }

@@ -319,7 +319,7 @@ public final class RequestProcessor {
         long token = Request.token(in, at) > 0 ? Open.twinToken(generation + 1, history) : Request.token(in, at);
         if (Open.has(in, at, Open.ONE_GENERATION)
                 && generation == Open.generation(ticket) + 1
-                && isHeldByOpening(client, token)) {
+                && isHeldByOpening(client, token, Open.has(in, at, Open.HAS_NONCE))) {
             // This very request has won, and its answer was lost. The new one waits for the same fence's commit.
             value = client.lastSeq();
             return Answer.OPENED;
@@ -352,10 +352,9 @@ public final class RequestProcessor {
         boolean isAkin = client != null && (client.token() == token || (token > 0 && client.token() > 0));
         boolean holds = isAkin && !isEnded;
         boolean isResumed = resumes && hasResumeCodeOf(client, token);
-        if (client != null && !isAkin && resumes == isResumed) {
-            Challenger challenger = resumes
-                    ? order.ofResumption(client, token, timeNs - waitedNs, timeNs)
-                    : order.ofOpening(client, timeNs - waitedNs);
+        // A resumption names the generation that it replaces, so it needs no order.
+        if (client != null && !isAkin && !resumes) {
+            Challenger challenger = order.ofOpening(client, timeNs - waitedNs);
             if (challenger != Challenger.NEWER) {
                 return challenger == Challenger.OLDER ? Answer.FENCED : Answer.OPEN_AGAIN;
             }
@@ -386,12 +385,12 @@ public final class RequestProcessor {
         }
         replicatedState.time().onReading(timeNs);
         // Even a repeated request appends a fence, because only its commit shows that the last number is final.
-        if (isResumed) {
-            clients.appendResumption(appender, client, token, keyId);
-        } else {
-            long beganNs = Math.max(issuedNs - waitedNs, holds ? client.beganNs() : ClientRecord.LONG_AGO);
-            clients.appendFence(appender, id, holds ? client.token() : token, beganNs, keyId, history);
-        }
+        // A resumed publisher stays exactly as old as it was.
+        long beganNs = isResumed
+                ? client.beganNs()
+                : Math.max(issuedNs - waitedNs, holds ? client.beganNs() : ClientRecord.LONG_AGO);
+        boolean isSameProgram = (isResumed || holds) && Open.has(in, at, Open.SAME_PROGRAM);
+        clients.appendFence(appender, id, holds ? client.token() : token, beganNs, keyId, history, isSameProgram);
         counters.increment(Counter.FENCES);
         if (client != null && !holds) {
             accessLog.onFence(id, value, keyId, nowNs);
@@ -399,9 +398,12 @@ public final class RequestProcessor {
         return Answer.OPENED;
     }
 
-    /** Only a gateway that resumes nothing has a token that no other opening can have. */
-    private boolean isHeldByOpening(ClientRecord client, long token) {
-        return client != null && token < 0 && !Open.isResumption(token) && client.isHeldBy(token, history);
+    /** Twins share their tokens, and so may two resumptions that have no nonce. */
+    private boolean isHeldByOpening(ClientRecord client, long token, boolean hasNonce) {
+        return client != null
+                && token < 0
+                && (hasNonce || !Open.isResumption(token))
+                && client.isHeldBy(token, history);
     }
 
     private long describeHolder(ClientRecord client, long query) {
@@ -421,6 +423,11 @@ public final class RequestProcessor {
             kind = Open.isResumption(token) ? HolderQuery.Kind.RESUMED_GATEWAY : HolderQuery.Kind.GATEWAY;
         }
         return HolderQuery.encode(kind, client.generation(), token < 0 ? Open.resumeCode(token) : 0)
+                | (kind == HolderQuery.Kind.RESUMED_GATEWAY
+                        ? HolderQuery.encode(Open.resumer(token, client.generation(), history))
+                        : 0)
+                | (client.hasDeparted() ? HolderQuery.DEPARTED : 0)
+                | (clients.knowsNonces() ? HolderQuery.KNOWS_NONCES : 0)
                 | (clients.skipsFreedGenerations() ? HolderQuery.RAISED : 0);
     }
 
