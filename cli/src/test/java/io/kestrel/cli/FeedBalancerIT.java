@@ -149,7 +149,8 @@ class FeedBalancerIT {
                 host.resolver(),
                 host.locator(),
                 new KnownMembers(),
-                host.encryption());
+                host.encryption(),
+                host.budget());
     }
 
     private Socket countingMoves(Socket socket) {

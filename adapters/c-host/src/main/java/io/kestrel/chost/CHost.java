@@ -1,5 +1,6 @@
 package io.kestrel.chost;
 
+import io.kestrel.log.Budget;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.log.Memory;
@@ -24,10 +25,11 @@ public final class CHost implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CHost.class);
     private static final long LOOK_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** The most heap that a session's client keeps: a gateway's unsettled messages, or a filtered reader's window. */
-    private static final long SESSION_HEAP_BYTES = 4 << 20;
-
-    private static final long RELAY_HEAP_BYTES = 128 << 20;
+    /**
+     * The most heap that a session's client keeps without borrowing: a gateway's unsettled messages, or a filtered reader's longest batch.
+     * Its descriptors are two for waiting, its client's socket, and one more while a key is being proved.
+     */
+    private static final Budget.Need SESSION = new Budget.Need(5 << 19, 4);
 
     /** A socket's address has 107 bytes, which must also hold the folder's descriptor and the suffix of a draft. */
     private static final int MAX_NAME_BYTES = 64;
@@ -35,7 +37,6 @@ public final class CHost implements AutoCloseable {
     private final OwnRelay relay;
     private final Host host;
     private final Memory.Inbox inbox;
-    private final long maxSessions;
     private final List<Session> sessions = new ArrayList<>();
     private final Thread thread;
     private volatile boolean isClosed;
@@ -49,7 +50,6 @@ public final class CHost implements AutoCloseable {
         }
         this.relay = relay;
         this.host = Hosts.of(relay.cluster().get(), List.of(relay.address()));
-        this.maxSessions = Math.max(1, (Runtime.getRuntime().maxMemory() - RELAY_HEAP_BYTES) / SESSION_HEAP_BYTES);
         try {
             this.inbox = new HostMemory(path.getParent())
                     .openLastingInbox(path.getFileName().toString(), Region.BYTES);
@@ -77,16 +77,12 @@ public final class CHost implements AutoCloseable {
 
     private void serve() {
         while (!isClosed) {
-            sessions.removeIf(Session::freeIfFinished);
+            sessions.removeIf(this::freeIfFinished);
             Memory.Region memory = inbox.takeNext();
             if (memory == null) {
                 LockSupport.parkNanos(LOOK_NS);
-            } else if (sessions.size() >= maxSessions) {
-                turnAway(
-                        memory,
-                        "The relay has " + maxSessions
-                                + " C gateways and subscribers, which is all that its heap holds;"
-                                + " raise -Xmx in its KESTREL_JAVA_OPTS.");
+            } else if (host.budget().reserve(SESSION).orElse(null) instanceof String shortage) {
+                turnAway(memory, "The relay " + shortage);
             } else {
                 start(memory);
             }
@@ -94,10 +90,19 @@ public final class CHost implements AutoCloseable {
         sessions.forEach(Session::stop);
     }
 
+    private boolean freeIfFinished(Session session) {
+        boolean isFreed = session.freeIfFinished();
+        if (isFreed) {
+            host.budget().release(SESSION);
+        }
+        return isFreed;
+    }
+
     private void start(Memory.Region memory) {
         try {
             sessions.add(Session.start(memory, host, relay));
         } catch (UncheckedIOException | OutOfMemoryError shortage) {
+            host.budget().release(SESSION);
             LOG.warn("Cannot start a C client's session: {}", shortage.getMessage());
             turnAway(memory, "The relay is short of descriptors or threads; see its log.");
         }

@@ -1,5 +1,7 @@
 package io.kestrel.soupbintcp;
 
+import io.kestrel.client.os.Hosts;
+import io.kestrel.log.Budget;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
@@ -35,8 +37,14 @@ import org.slf4j.LoggerFactory;
 
 /** Listens, checks logins, and gives each session threads and a {@link Kestrel} of its own. */
 public final class SoupServer implements AutoCloseable {
-    /** A session that replays tiny messages holds about 1 MiB of a relay's heap, and one that publishes its {@link Allowance}. */
+    /** Each has threads, and megabytes outside the heap. */
     private static final int MAX_SESSIONS = 100;
+
+    /**
+     * A session that replays tiny messages holds about 1 MiB of the heap, and a filtered one the stream's longest batch besides. One that
+     * publishes holds its {@link Allowance}. Its descriptors are its connection's, and its client's sockets with what waits on them.
+     */
+    private static final Budget.Need SESSION = new Budget.Need(5 << 19, 8);
 
     private static final String NOT_AUTHORIZED = "A";
     private static final String SESSION_NOT_AVAILABLE = "S";
@@ -213,6 +221,9 @@ public final class SoupServer implements AutoCloseable {
             reject(link, NOT_AUTHORIZED, "This key has been revoked; ask the operator for a new one.");
         } else if (!places.tryAcquire()) {
             reject(link, SESSION_NOT_AVAILABLE, "This relay has " + MAX_SESSIONS + " sessions; use another.");
+        } else if (Hosts.BUDGET.reserve(SESSION).orElse(null) instanceof String shortage) {
+            places.release();
+            reject(link, SESSION_NOT_AVAILABLE, "This relay " + shortage);
         } else {
             try {
                 lobby.leave(link);
@@ -226,6 +237,7 @@ public final class SoupServer implements AutoCloseable {
                 }
             } finally {
                 keyIds.remove(link);
+                Hosts.BUDGET.release(SESSION);
                 places.release();
                 reclaim();
             }

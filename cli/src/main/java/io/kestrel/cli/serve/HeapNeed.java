@@ -2,33 +2,39 @@ package io.kestrel.cli.serve;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
+import io.kestrel.log.Budget;
+import io.kestrel.log.FilterTable;
 
-/** The heap that a process needs when every session that its settings allow is in use. The launcher gives a fixed one. */
+/** What a server reserves from its {@link Budget} as it starts: its tables, and a place for every session that its settings allow. */
 enum HeapNeed {
-    /** A publisher's session and a reader's each take less than half of this, and each place can hold one of both. */
-    NODE(16 << 10),
-    RELAY(5 << 10);
+    /**
+     * A publisher's session and a reader's each take at most half of a place, and each place can hold one of both. A full client table with its
+     * recent positions was measured at 80 MiB.
+     */
+    NODE(16 << 10, 96 << 20),
+    RELAY(8 << 10, 0);
 
-    /** So much stays free for what is allocated during a collection. A thread that finds no room waits for the collection's end. */
-    private static final long HEADROOM_BYTES = 224 << 20;
+    private final int placeBytes;
+    private final long tableBytes;
 
-    /** Besides, a full client table with its recent positions, which was measured at 80 MiB, or a relay's SoupBinTCP sessions. */
-    private static final long FIXED_BYTES = HEADROOM_BYTES + (96 << 20);
-
-    private final int sessionBytes;
-
-    HeapNeed(int sessionBytes) {
-        this.sessionBytes = sessionBytes;
+    HeapNeed(int placeBytes, int clientTableBytes) {
+        this.placeBytes = placeBytes;
+        this.tableBytes = clientTableBytes + FilterTable.MAX_BYTES;
     }
 
     /** A small heap may serve a small cluster well, so only sessions beyond the default number are held against it. */
-    void require(Settings settings, long heapBytes) {
-        long fitting = Math.max(Settings.defaults(1).maxSessions(), (heapBytes - FIXED_BYTES) / sessionBytes);
+    void reserve(Settings settings, Budget budget) {
+        long neededBytes = tableBytes + (long) settings.maxSessions() * placeBytes;
+        if (budget.reserve(Budget.Need.ofHeap(neededBytes)).isEmpty()) {
+            return;
+        }
+        long fitting = Math.max(Settings.defaults(1).maxSessions(), (budget.unreservedBytes() - tableBytes) / placeBytes);
         if (settings.maxSessions() > fitting) {
             // Some collectors report less than -Xmx as usable.
-            long neededMib = Math.ceilDiv(FIXED_BYTES + (long) settings.maxSessions() * sessionBytes, 1 << 20) + 32;
+            long neededMib = Math.ceilDiv(Budget.heapBytesFor(neededBytes), 1 << 20) + 32;
             throw new KestrelException("max_sessions is " + settings.maxSessions() + ", but the heap holds " + fitting
                     + "; lower it, or set KESTREL_JAVA_OPTS=-Xmx" + neededMib + "m.");
         }
+        var _ = budget.reserve(Budget.Need.ofHeap(budget.unreservedBytes() / 2));
     }
 }

@@ -220,7 +220,7 @@ public final class NodeCommand implements Runnable {
         LossRecords records = new LossRecords(
                 options.file(), data, id, cluster.settings().cold().exists());
         mode = records.atStart(mode, trustHistory, hasNoRevocations);
-        HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
+        HeapNeed.NODE.reserve(cluster.settings(), Hosts.BUDGET);
         CompletableFuture<Void> stop = Termination.interceptInServer();
         boolean spins = cluster.settings().spinNs() > 0;
         // A node that returns is missed, and falls further behind with each moment, so it rehearses once it is level.

@@ -151,7 +151,7 @@ public final class RelayCommand implements Runnable {
             throw new UsageException("--strip-trailer needs --soup-client or --mold-client.");
         }
         Cluster cluster = options.cluster();
-        HeapNeed.RELAY.require(cluster.settings(), Runtime.getRuntime().maxMemory());
+        HeapNeed.RELAY.reserve(cluster.settings(), Hosts.BUDGET);
         long address = listen.resolve();
         AddressCheck.onThisHost(cluster.nodes()).ofRelay(listen, address).require();
         List<Long> feeds = options.feeds(upstreams);

@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import io.kestrel.log.Budget;
 import io.kestrel.log.Memory;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ import org.agrona.concurrent.NanoClock;
  * @param locator the {@link Address} for a {@code HOST:PORT}; it never waits either
  * @param knownMembers shared by every connection and subscriber that is given this host
  * @param encryption shared likewise, so a host is for one cluster
+ * @param budget the same for all the hosts of one process
  */
 public record Host(
         NanoClock clock,
@@ -33,7 +35,8 @@ public record Host(
         LongUnaryOperator resolver,
         ToLongFunction<String> locator,
         KnownMembers knownMembers,
-        Encryption encryption) {
+        Encryption encryption,
+        Budget budget) {
 
     /** For a world without host names, sleep or further threads. */
     public Host(
@@ -56,7 +59,8 @@ public record Host(
                 LongUnaryOperator.identity(),
                 Address::parse,
                 new KnownMembers(),
-                new Encryption(JdkAesGcm::new, () -> random.nextLong()));
+                new Encryption(JdkAesGcm::new, () -> random.nextLong()),
+                new Budget(Runtime.getRuntime().maxMemory()));
     }
 
     /** The address at which that node or relay listens now, and after which it names its shared memory. */
@@ -77,7 +81,8 @@ public record Host(
                 resolver,
                 locator,
                 knownMembers,
-                other);
+                other,
+                budget);
     }
 
     public Host with(Memory other) {
@@ -93,6 +98,7 @@ public record Host(
                 resolver,
                 locator,
                 knownMembers,
-                encryption);
+                encryption,
+                budget);
     }
 }

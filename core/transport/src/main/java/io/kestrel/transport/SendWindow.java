@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import io.kestrel.log.Budget;
 import java.util.Arrays;
 
 /**
@@ -43,6 +44,11 @@ public final class SendWindow {
     private final PathMtu pathMtu = new PathMtu();
     private final PathLoss pathLoss;
 
+    /** For the gaps beyond {@link #MAX_REPAIRS}. Null if the owner has only a few windows that are ever paced. */
+    private final Budget.Loan gapLoan;
+
+    private boolean hadManyGaps;
+
     private int leastRepairBytes = MIN_REPAIR_BYTES;
     private long[] repairFrom = new long[MAX_REPAIRS];
     private long[] repairTo = new long[MAX_REPAIRS];
@@ -72,11 +78,12 @@ public final class SendWindow {
     private double usualLoss;
 
     public SendWindow() {
-        this(MAX_USUAL_LOSS);
+        this(MAX_USUAL_LOSS, null);
     }
 
     /** @param mostPathLoss the most repair for each byte that is put down to the path; more than the default only if something else guards the link */
-    public SendWindow(double mostPathLoss) {
+    public SendWindow(double mostPathLoss, Budget.Loan gapLoan) {
+        this.gapLoan = gapLoan;
         this.pathLoss = new PathLoss(mostPathLoss);
     }
 
@@ -115,11 +122,22 @@ public final class SendWindow {
         if (longPath == null) {
             longPath = new LongPath(nowNs);
         }
-        if (repairFrom.length < LongPath.MAX_GAPS) {
-            repairFrom = Arrays.copyOf(repairFrom, LongPath.MAX_GAPS);
-            repairTo = Arrays.copyOf(repairTo, LongPath.MAX_GAPS);
-        }
         longPath.update(leastRoundTripNs, nowNs);
+    }
+
+    /** Gives back the room for gaps, unless many have waited since the last call. */
+    public void trim() {
+        if (!hadManyGaps && repairFrom.length > MAX_REPAIRS) {
+            resizeGaps(MAX_REPAIRS);
+        }
+        hadManyGaps = repairCount > MAX_REPAIRS;
+    }
+
+    private void resizeGaps(int gaps) {
+        if (gapLoan == null || gapLoan.resize((long) (gaps - MAX_REPAIRS) * ReceiveWindow.GAP_BYTES)) {
+            repairFrom = Arrays.copyOf(repairFrom, gaps);
+            repairTo = Arrays.copyOf(repairTo, gaps);
+        }
     }
 
     public long sent() {
@@ -142,6 +160,11 @@ public final class SendWindow {
                 endRound();
             }
         }
+    }
+
+    /** After {@link #onStatus}, for a receiver that may take back room that it has offered. A status that was overtaken changes nothing. */
+    public void narrowTo(long received, int roomBytes) {
+        limit = received < acknowledged ? limit : received + roomBytes;
     }
 
     /** The receiver has all that was sent, and room for only so much more, whatever it offered before. */
@@ -288,6 +311,10 @@ public final class SendWindow {
                 repairTo[i] = Math.max(repairTo[i], to);
                 return;
             }
+        }
+        hadManyGaps |= repairCount >= MAX_REPAIRS;
+        if (longPath != null && repairCount == repairFrom.length && repairCount < LongPath.MAX_GAPS) {
+            resizeGaps(2 * repairCount);
         }
         // Lowest first: the receiver can use nothing beyond its first gap, and repairs may be scarce.
         int at = 0;

@@ -1,5 +1,6 @@
 package io.kestrel.client.feed;
 
+import io.kestrel.log.Budget;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;
@@ -7,7 +8,7 @@ import io.kestrel.transport.Feeds;
 import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractDecoder;
-import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -17,16 +18,25 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Keeps what a filtered reader has been sent. That is an image of the stream with the same positions, in which all that the reader does
  * not want is zeros. Only the <i>runs</i> of other bytes travel and are kept, so the work and the room follow what is wanted. The owner
  * reads one batch at a time, at positions that never go back.
+ *
+ * <p>Its room is what its {@link ExtractRoom} allows, and counts the heap that the datagrams really take. It drops a datagram for which it has none,
+ * whatever it has offered, and so asks for it again later.
  */
 public final class ExtractReceiver {
-    /** More than the runs of the longest batch. */
-    private static final int NEAR_ROOM_BYTES = 2 << 20;
+    /** More than the runs of the longest batch. A batch is read only once it is whole, so that much is taken in any case. */
+    private static final int LONGEST_BATCH_BYTES = 2 << 20;
 
-    private static final int FAR_ROOM_BYTES = 32 << 20;
+    /** The heap that an extract takes besides its runs. */
+    private static final int OVERHEAD_BYTES = 160;
+
+    /** Spares are kept by size, with four sizes for each doubling, so that none is more than a quarter too large. */
+    private static final int SIZE_BITS = 2;
+
+    private static final int LEAST_SIZE_BYTES = 64;
 
     /** One datagram. Its runs are named by their offsets in it. Two datagrams may overlap, and then agree. */
     private static final class Extract {
-        final UnsafeBuffer runs = new UnsafeBuffer(new byte[0]);
+        final UnsafeBuffer runs;
         int bytes;
         long from;
         long to;
@@ -34,6 +44,14 @@ public final class ExtractReceiver {
         long messagesBeforeBoundary;
         int unreadRun;
         Extract next;
+
+        Extract(int capacity) {
+            this.runs = new UnsafeBuffer(new byte[capacity]);
+        }
+
+        int heapBytes() {
+            return runs.capacity() + OVERHEAD_BYTES;
+        }
 
         boolean hasRun(int run) {
             return bytes - run > Feeds.RUN_HEADER_BYTES;
@@ -58,7 +76,11 @@ public final class ExtractReceiver {
     /** Those that wait for a gap before them to be filled. */
     private final Queue<Extract> early = new PriorityQueue<>(Comparator.comparingLong(it -> it.from));
 
-    private final ArrayDeque<Extract> spares = new ArrayDeque<>();
+    private final ExtractRoom room;
+
+    /** A list for each {@link #sizeClass}, up to that of the longest datagram. */
+    private final Extract[] spares = new Extract[sizeClass(Character.MAX_VALUE) + 1];
+
     private final UnsafeBuffer header = new UnsafeBuffer(new byte[Batch.HEADER_BYTES]);
     private final Batch batch = new Batch();
 
@@ -66,12 +88,26 @@ public final class ExtractReceiver {
     private Extract first;
 
     private Extract last;
+
+    // The heap that the unread, the early and the spare extracts take.
     private int unreadBytes;
     private int earlyBytes;
+    private int spareBytes;
+
+    /** What the unread extracts count for in the source's window. */
+    private int unreadWeight;
+
+    /** The owner has read all before this position. */
+    private long readEnd;
+
     private long joinedEnd;
     private long joinedBytes;
     private long wholeEnd;
     private long messagesBeforeWholeEnd;
+
+    ExtractReceiver(Budget budget) {
+        this.room = new ExtractRoom(budget);
+    }
 
     /** Every batch before this position has arrived whole, or is not wanted. */
     public long wholeEnd() {
@@ -104,16 +140,30 @@ public final class ExtractReceiver {
 
     /** The start of the first batch that was sent from that position on, or {@link #wholeEnd}. All before that position is forgotten. */
     public long nextBatch(long position) {
-        for (; first != null; first = first.next) {
+        while (first != null) {
             for (; first.hasRun(first.unreadRun); first.unreadRun = first.after(first.unreadRun)) {
                 if (first.endOf(first.unreadRun) > Math.max(position, first.startOf(first.unreadRun))) {
-                    return Math.max(position, Math.min(first.startOf(first.unreadRun), wholeEnd));
+                    return readTo(Math.max(position, Math.min(first.startOf(first.unreadRun), wholeEnd)));
                 }
             }
-            unreadBytes -= Feeds.weightOfExtract(first.bytes);
-            spares.push(first);
+            Extract read = first;
+            first = read.next;
+            unreadBytes -= read.heapBytes();
+            unreadWeight -= Feeds.weightOfExtract(read.bytes);
+            room.onRead(read.heapBytes());
+            spareBytes += read.heapBytes();
+            read.next = spares[sizeClass(read.bytes)];
+            spares[sizeClass(read.bytes)] = read;
         }
-        return Math.max(position, wholeEnd);
+        return readTo(Math.max(position, wholeEnd));
+    }
+
+    private long readTo(long position) {
+        readEnd = position;
+        if (readEnd >= wholeEnd) {
+            room.onRunOut();
+        }
+        return position;
     }
 
     /** How many bytes have ever come in order. */
@@ -122,14 +172,36 @@ public final class ExtractReceiver {
     }
 
     /** How many bytes may be sent beyond those. */
-    int roomBytes(boolean isFar) {
-        return Math.max(0, (isFar ? FAR_ROOM_BYTES : NEAR_ROOM_BYTES) - unreadBytes);
+    int roomBytes() {
+        return ExtractRoom.offerFor(Math.max(room.openBytes() - unreadBytes, isStarved() ? ExtractRoom.LEAST_BYTES : 0));
+    }
+
+    /** The source has said what it has, as it does several times a second. */
+    void onOffer(boolean isFar, long nowNs) {
+        readTo(readEnd);
+        room.review(isFar, unreadBytes + earlyBytes, nowNs);
+        dropSparesUnlessRoomFor(0);
+    }
+
+    /** No more will come for now. It keeps only what is unread. */
+    void pause() {
+        room.shrinkTo(unreadBytes + earlyBytes);
+        dropSparesUnlessRoomFor(0);
+    }
+
+    /** Gives back all that it has borrowed. */
+    void close() {
+        room.shrinkTo(0);
     }
 
     void restartAt(long position) {
         wholeEnd = position;
+        readEnd = position;
         first = null;
+        last = null;
         unreadBytes = 0;
+        unreadWeight = 0;
+        room.restart();
         dropUnfinished();
     }
 
@@ -149,16 +221,13 @@ public final class ExtractReceiver {
         long from = extract.position();
         long to = from + extract.length();
         long boundary = extract.boundary();
-        boolean hasRoom = (from <= joinedEnd ? unreadBytes : earlyBytes) < 2 * FAR_ROOM_BYTES;
+        boolean hasRoom = unreadBytes + earlyBytes < room.mostBytes() || (from <= joinedEnd && isStarved());
         boolean isSound = from >= 0 && from < to && boundary <= to && boundary % Frame.ALIGNMENT == 0;
         if (!hasRoom || !isSound || !window.accept(from, to, nowNs)) {
             return false;
         }
-        Extract next = spares.isEmpty() ? new Extract() : spares.pop();
+        Extract next = take(wire.restBytes());
         next.bytes = wire.restBytes();
-        if (next.runs.capacity() < next.bytes) {
-            next.runs.wrap(new byte[next.bytes]);
-        }
         next.runs.putBytes(0, wire.in(), wire.restOffset(), next.bytes);
         next.from = from;
         next.to = to;
@@ -167,11 +236,43 @@ public final class ExtractReceiver {
         next.unreadRun = 0;
         next.next = null;
         early.add(next);
-        earlyBytes += Feeds.weightOfExtract(next.bytes);
+        earlyBytes += next.heapBytes();
         while (!early.isEmpty() && early.peek().from <= joinedEnd) {
             join(early.poll());
         }
         return true;
+    }
+
+    /** Whether the owner can read nothing, and so free nothing, until more has come. */
+    private boolean isStarved() {
+        return readEnd >= wholeEnd && unreadWeight < LONGEST_BATCH_BYTES;
+    }
+
+    private Extract take(int bytes) {
+        Extract spare = spares[sizeClass(bytes)];
+        if (spare == null) {
+            int last = Math.max(LEAST_SIZE_BYTES, bytes) - 1;
+            int capacity = (last | (Integer.highestOneBit(last) >> SIZE_BITS) - 1) + 1;
+            dropSparesUnlessRoomFor(capacity);
+            return new Extract(capacity);
+        }
+        spares[sizeClass(bytes)] = spare.next;
+        spareBytes -= spare.heapBytes();
+        return spare;
+    }
+
+    private void dropSparesUnlessRoomFor(int bytes) {
+        if (unreadBytes + earlyBytes + spareBytes + bytes > room.mostBytes()) {
+            Arrays.fill(spares, null);
+            spareBytes = 0;
+        }
+    }
+
+    /** The exponent and the first bits of the mantissa, as in a floating-point number. */
+    private static int sizeClass(int bytes) {
+        int last = Math.max(LEAST_SIZE_BYTES, bytes) - 1;
+        int shift = Integer.SIZE - 1 - SIZE_BITS - Integer.numberOfLeadingZeros(last);
+        return (shift << SIZE_BITS) + (last >> shift);
     }
 
     private void join(Extract next) {
@@ -181,8 +282,9 @@ public final class ExtractReceiver {
             last.next = next;
         }
         last = next;
-        unreadBytes += Feeds.weightOfExtract(next.bytes);
-        earlyBytes -= Feeds.weightOfExtract(next.bytes);
+        unreadBytes += next.heapBytes();
+        earlyBytes -= next.heapBytes();
+        unreadWeight += Feeds.weightOfExtract(next.bytes);
         joinedBytes += Feeds.weightOfExtract(next.bytes);
         joinedEnd = Math.max(joinedEnd, next.to);
         if (next.boundary > wholeEnd) {

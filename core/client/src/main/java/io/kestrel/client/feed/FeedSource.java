@@ -132,6 +132,9 @@ final class FeedSource {
     /** The least time in which it has ever answered, which leaves out queues and pauses. */
     long leastRoundTripNs = MAX_ROUND_TRIP_NS;
 
+    /** Whether the reader has ever watched its socket in vain for much of a long round trip. Otherwise it may only poll seldom. */
+    boolean hasTakenLong;
+
     private long avoidedNs = FIRST_AVOIDED_NS;
     private long askedNs;
 

@@ -64,7 +64,7 @@ final class FlowReceiver {
 
     /** How many more bytes may come. */
     int roomBytes() {
-        return extracts == null ? (int) Math.max(0, limit - window.received()) : extracts.roomBytes(isFar);
+        return extracts == null ? (int) Math.max(0, limit - window.received()) : extracts.roomBytes();
     }
 
     /** The source says how far it has sent, which reveals a loss with nothing behind it. */
@@ -74,6 +74,17 @@ final class FlowReceiver {
 
     void stop() {
         ring = null;
+        if (extracts != null) {
+            extracts.pause();
+        }
+    }
+
+    /** Replaces any earlier one, whose loan is given back. Null stands for none. */
+    void setExtracts(ExtractReceiver other) {
+        if (extracts != null) {
+            extracts.close();
+        }
+        extracts = other;
     }
 
     boolean isOn() {

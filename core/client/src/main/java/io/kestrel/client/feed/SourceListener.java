@@ -53,6 +53,11 @@ final class SourceListener implements Socket.Listener {
 
     private long nowNs;
     private long socketEmptyNs;
+    private long sleptWhenEmptyNs;
+
+    /** What this poll finds cannot have come before this, as it would have been seen, or have woken the reader. */
+    private long watchedUntilNs;
+
     private boolean hasReadUnaskedOffer;
 
     /** The stream of the source that found the last place. */
@@ -87,9 +92,10 @@ final class SourceListener implements Socket.Listener {
         this.isRelay = grant.role() == Grant.Role.RELAY;
     }
 
-    /** Takes what has arrived, and returns how many datagrams that was. */
-    int receive(long atNs) {
+    /** Takes what has arrived, and returns how many datagrams that was. {@code sleptNs} is how long the reader has ever waited for its sockets. */
+    int receive(long atNs, long sleptNs) {
         nowNs = atNs;
+        watchedUntilNs = socketEmptyNs + (sleptNs - sleptWhenEmptyNs);
         int datagrams = 0;
         // Unasked offers pile up between rare polls, and only the last is a fresh proof. Extracts pile up too, and a
         // few
@@ -105,6 +111,7 @@ final class SourceListener implements Socket.Listener {
         datagrams += multicast.poll(atNs);
         flow.recordSupplies();
         socketEmptyNs = datagrams == 0 ? atNs : socketEmptyNs;
+        sleptWhenEmptyNs = datagrams == 0 ? sleptNs : sleptWhenEmptyNs;
         return datagrams;
     }
 
@@ -221,6 +228,7 @@ final class SourceListener implements Socket.Listener {
             monitor.reviewAtOnce();
         }
         source.onOffer(offer, socketEmptyNs, readNs, bootNs);
+        source.hasTakenLong |= offer.spreadUs() >= 0 && LongPath.isLong(2 * (watchedUntilNs - offer.echoNs()));
         source.isDownstream = ownRelay != 0 && source.comesThrough(ownRelay);
 
         if (!source.isOfOtherHistory) {
@@ -235,9 +243,12 @@ final class SourceListener implements Socket.Listener {
             monitor.judge().onCommit();
             monitor.spreadNs =
                     offer.spreadUs() < 0 ? monitor.spreadNs : TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
-            boolean mayBePaced = statusSender.isStandby || isRelay || flow.extracts != null;
+            boolean mayBePaced = statusSender.isStandby || isRelay || (flow.extracts != null && source.hasTakenLong);
             statusSender.leastRoundTripNs = mayBePaced ? source.leastRoundTripNs : 0;
             flow.isFar = LongPath.isLong(statusSender.leastRoundTripNs);
+            if (flow.extracts != null) {
+                flow.extracts.onOffer(flow.isFar, nowNs);
+            }
             flow.window.setRoundTrip(flow.isFar ? Math.max(source.roundTripNs, source.leastRoundTripNs) : 0);
             flow.window.delayNaks(monitor.spreadNs > 0 ? random.nextLong(monitor.spreadNs) : 0);
             flow.onSent(offer.sent(), nowNs);

@@ -1,5 +1,6 @@
 package io.kestrel.client.feed;
 
+import io.kestrel.log.Budget;
 import io.kestrel.client.Settings;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.log.Chain;
@@ -36,6 +37,7 @@ public final class Upstream implements AutoCloseable {
     private final RandomGenerator random;
     private final Network network;
     private final Socket socket;
+    private final Budget budget;
     private final Wire wire;
     private final SourceMonitor monitor;
     private final SourceListener listener;
@@ -65,6 +67,7 @@ public final class Upstream implements AutoCloseable {
             Supplier<List<Long>> sweepers) {
         this.random = new SplittableRandom(host.random().nextLong());
         this.network = network;
+        this.budget = host.budget();
         this.socket = network.open(0);
         this.wire = new Wire(host, settings.replicationDatagramBytes());
         this.sourceOpener = to -> new FeedSource(to, host.random().nextLong(), key, wire, socket);
@@ -198,7 +201,7 @@ public final class Upstream implements AutoCloseable {
     /** Before the first {@link #follow}: the sources send only what passes that filter, which {@link #extracts} then holds. */
     public void askOnlyFor(Filter wanted) {
         statusSender.readerFilter = wanted;
-        flow.extracts = wanted == null ? null : new ExtractReceiver();
+        flow.setExtracts(wanted == null ? null : new ExtractReceiver(budget));
     }
 
     /** Null unless it {@linkplain #askOnlyFor has a filter}. */
@@ -376,7 +379,7 @@ public final class Upstream implements AutoCloseable {
         boolean moved = newLimit != flow.limit;
         flow.limit = newLimit;
         long before = received();
-        int datagrams = listener.receive(atNs);
+        int datagrams = listener.receive(atNs, network.sleptNs());
         statusSender.isInGroup = multicast.hears(atNs);
         statusSender.onLook(datagrams == 0, atNs - network.sleptNs());
         if (datagrams == 0) {
@@ -396,6 +399,9 @@ public final class Upstream implements AutoCloseable {
     @Override
     public void close() {
         stop();
+        if (flow.extracts != null) {
+            flow.extracts.close();
+        }
         multicast.close();
         socket.close();
         rider.close();

@@ -1,5 +1,6 @@
 package io.kestrel.client.os;
 
+import io.kestrel.log.Budget;
 import io.kestrel.client.Cluster;
 import io.kestrel.log.os.BootClock;
 import io.kestrel.log.os.HostMemory;
@@ -27,6 +28,9 @@ import org.agrona.concurrent.NanoClock;
 
 /** This machine, as a {@link Host}. */
 public final class Hosts {
+    /** This process's, whichever clusters it talks to. */
+    public static final Budget BUDGET = new Budget(Runtime.getRuntime().maxMemory());
+
     private static final long ANY_LOOPBACK_PORT = Address.of(0x7F000001, 0);
 
     private Hosts() {}
@@ -64,7 +68,8 @@ public final class Hosts {
                 names::current,
                 text -> names.address(Endpoint.parse(text)),
                 new KnownMembers(),
-                new Encryption(Libcrypto::newCipher, random::nextLong));
+                new Encryption(Libcrypto::newCipher, random::nextLong),
+                BUDGET);
     }
 
     /** Every address in that cluster's file. */

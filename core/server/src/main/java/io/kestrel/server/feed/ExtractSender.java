@@ -240,6 +240,7 @@ final class ExtractSender {
             jumbo.onSent(offset, bytes);
             ledger.add(offset, bytes, end);
             offset += bytes;
+            leftBytes = ledger.makeRoom() ? leftBytes : 0;
         }
         leftBytes -= bytes;
         sentEnd = end;

@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.log.Budget;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.Settings;
@@ -46,8 +47,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 
 /**
- * A thread that serves the committed stream over UDP, on a node or a relay. Readers take turns, and each has only a
- * position, so a slow one costs no memory and holds nobody back. Repairs draw on a budget of their own.
+ * A thread that serves the committed stream over UDP, on a node or a relay. Readers take turns, and each has little but a
+ * position, so a slow one holds nobody back. What more it needs comes out of the process's {@link Budget}.
+ * Repairs draw on a budget of their own.
  */
 public final class Feed extends AbstractWorker {
     /** A turn may draw several answers, so a feed that listened no more than it spoke would drop NAKs when busiest. */
@@ -85,6 +87,7 @@ public final class Feed extends AbstractWorker {
     final int supplyBytes;
 
     final Socket socket;
+    final Budget budget;
     final Counters counters;
     final TermBuffers terms;
     final CommitTimeCache commitTimes;
@@ -146,6 +149,7 @@ public final class Feed extends AbstractWorker {
         this.bootClock = host.bootClock();
         this.behindAfterNs = settings.behindAfterNs();
         this.socket = socket;
+        this.budget = host.budget();
         this.station = station;
         this.archive = archive;
         this.counters = counters;
@@ -159,7 +163,7 @@ public final class Feed extends AbstractWorker {
         this.supplyBytes = wire.roomWithin(usualDatagramBytes);
         this.reader = new StreamReader(terms, station.strideSource, settings.geometry());
         this.strides = new StrideCache(host, archive, network, terms, settings.geometry());
-        this.indexes = new StrideIndexes(host.memory(), settings.geometry(), terms);
+        this.indexes = new StrideIndexes(host.memory(), settings, terms, station.feedGroup.feeds);
         this.repairs = new TokenBucket(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.feedGroup = station.feedGroup;
         this.link = station.link;

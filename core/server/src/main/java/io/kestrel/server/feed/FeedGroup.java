@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.log.Budget;
 import io.kestrel.client.Settings;
 import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.runtime.SessionCounts;
@@ -24,8 +25,14 @@ public final class FeedGroup {
     private static final int PLACES_FOR_PEERS = 64;
     /** A session can be closed only by its own feed, so one that displaces it is let in first. */
     private static final int MAX_DISPLACING = 16;
-    /** Of the filters that take more than one datagram. A range takes 16 bytes of the heap. */
+    /** Of the filters that take more than one datagram. */
     private static final int MAX_FILTER_RANGES = 4_000_000;
+
+    /** The most heap that a range takes, in its filter and in a feed's table. */
+    private static final long RANGE_BYTES = 24;
+
+    /** How many feeds there are. */
+    final int feeds;
 
     final Secret cookies;
     final ReaderCensus census;
@@ -44,6 +51,7 @@ public final class FeedGroup {
 
     private final List<Long> addresses;
     private final int maxSessions;
+    private final Budget budget;
     private final SessionCounts clients = new SessionCounts();
 
     private final Long2LongCounterMap rangesByKey = new Long2LongCounterMap(0);
@@ -58,6 +66,13 @@ public final class FeedGroup {
     private int filterRanges;
 
     public FeedGroup(Host host, Settings settings, List<Long> addresses, ReaderCensus census) {
+        this(host, settings, addresses, addresses.size(), census);
+    }
+
+    /** For feeds that may share an address. */
+    public FeedGroup(Host host, Settings settings, List<Long> addresses, int feeds, ReaderCensus census) {
+        this.feeds = feeds;
+        this.budget = host.budget();
         this.census = census;
         this.cookies = Secret.random(host.random());
         this.refusals = new SessionRefusals("subscribers", settings.maxSessions());
@@ -66,6 +81,11 @@ public final class FeedGroup {
         this.addresses = addresses;
         this.copies = new int[addresses.size()];
         this.maxSessions = settings.maxSessions();
+    }
+
+    /** With the places that are kept, and those of sessions that are about to be displaced. */
+    static int mostSessions(Settings settings) {
+        return settings.maxSessions() + PLACES_FOR_PEERS + MAX_DISPLACING;
     }
 
     /**
@@ -131,13 +151,21 @@ public final class FeedGroup {
      * would stay free. One key thus takes at most half of the room, and two take a third each.
      */
     synchronized boolean hasRoomFor(long keyId, int ranges) {
-        return rangesByKey.get(keyId) + ranges <= MAX_FILTER_RANGES - filterRanges - ranges;
+        long freeRanges = Math.min(MAX_FILTER_RANGES - filterRanges, budget.unreservedBytes() / RANGE_BYTES);
+        return rangesByKey.get(keyId) + ranges <= freeRanges - ranges;
     }
 
-    /** Counts that many more ranges, or fewer. */
-    synchronized void holdRanges(long keyId, int ranges) {
+    /** Reserves room for that many more ranges, or gives it back for fewer. Returns false if the budget has none. */
+    synchronized boolean holdRanges(long keyId, int ranges) {
+        Budget.Need need = Budget.Need.ofHeap(Math.abs(ranges) * RANGE_BYTES);
+        if (ranges <= 0) {
+            budget.release(need);
+        } else if (budget.reserve(need).isPresent()) {
+            return false;
+        }
         filterRanges += ranges;
         rangesByKey.addAndGet(keyId, ranges);
+        return true;
     }
 
     /** The key that must give up a place, if more are taken than there are. */

@@ -14,12 +14,23 @@ final class FilteredReaders {
     /** In the table of events, an event of time has this topic, and a gateway's has its client ID alone. */
     private static final long TIME = 0;
 
-    private final FilterTable messages = new FilterTable();
-    private final FilterTable events = new FilterTable();
+    /** Events go by a key's client IDs alone, so their table needs only this small a part of the entries. */
+    private static final int ENTRIES_PER_EVENT_ENTRY = 8;
+
+    private final FilterTable messages;
+    private final FilterTable events;
     private final BitSet numbers = new BitSet();
     private final Long2LongHashMap joinsByReader = new Long2LongHashMap(-1);
-    private FilterTable matchedIn = messages;
+    private FilterTable matchedIn;
     private long joins;
+
+    /** @param feeds how many share this process's {@link FilterTable#MAX_ENTRIES} */
+    FilteredReaders(int feeds) {
+        int entries = FilterTable.MAX_ENTRIES / feeds;
+        this.messages = new FilterTable(entries - entries / ENTRIES_PER_EVENT_ENTRY);
+        this.events = new FilterTable(entries / ENTRIES_PER_EVENT_ENTRY);
+        this.matchedIn = messages;
+    }
 
     /** Returns the reader's number. */
     int add(Filter filter, Grant grant) {

@@ -53,11 +53,10 @@ final class ReaderFilter {
                 return false;
             }
             wantedRanges = transfer.ranges();
-            if (lacksRoom()) {
+            if (lacksRoom() || !hold(wantedRanges)) {
                 transfer = null;
                 return true;
             }
-            hold(wantedRanges);
         }
         boolean isPart = transfer.take(feed.wire);
         if (transfer.isComplete()) {
@@ -69,11 +68,12 @@ final class ReaderFilter {
         return isPart && !isRefused;
     }
 
-    /** The session comes from another feed, which had accepted that filter and has just given up its room for it. */
+    /** The session comes from another feed, which had accepted that filter and has just given up its room for it. If that has gone meanwhile, the reader is asked again. */
     void adopt(Filter filter) {
-        hold(filter.topics().count() + filter.clients().count());
-        accepted = filter;
-        reader = feed.indexes.readers.add(accepted, session.grant());
+        if (hold(filter.topics().count() + filter.clients().count())) {
+            accepted = filter;
+            reader = feed.indexes.readers.add(accepted, session.grant());
+        }
     }
 
     /** The reader has asked for a filtered flow. */
@@ -91,10 +91,13 @@ final class ReaderFilter {
         transfer = null;
     }
 
-    private void hold(int ranges) {
+    private boolean hold(int ranges) {
         int counted = ranges > FilterTransfer.PART_RANGES ? ranges : 0;
-        feed.feedGroup.holdRanges(session.grant().keyId(), counted - heldRanges);
+        if (!feed.feedGroup.holdRanges(session.grant().keyId(), counted - heldRanges)) {
+            return false;
+        }
         heldRanges = counted;
         wantedRanges = 0;
+        return true;
     }
 }

@@ -1,15 +1,30 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.log.Invariant;
+import io.kestrel.log.Budget;
 import io.kestrel.transport.SendWindow;
 
 /**
  * Translates between the stream's positions, in which a reader speaks, and the <i>offsets</i> of its {@link SendWindow}, which
  * count bytes sent. For a filtered reader it has a point for the end of each datagram that is on its way, and interpolates between
  * those. Beyond the last point the two grow alike, so for a reader of the whole stream, which has no points, they are equal.
+ *
+ * <p>All but the first few points are borrowed from the process's {@link Budget}. While there is no room for another, the reader is sent
+ * nothing new, so one that acknowledges nothing can cost no more.
  */
 final class SentLedger {
-    /** Enough for a far reader's room in full datagrams. A reader that acknowledges nothing can cost no more. */
-    private static final int MAX_POINTS = 30_000;
+    /** A session always has room for so many. It counts them in its own reservation. */
+    static final int MIN_POINTS = 64;
+
+    /** Enough for a far reader's room in full datagrams. */
+    private static final int MAX_POINTS = 1 << 15;
+
+    private static final int POINT_BYTES = 2 * Long.BYTES;
+
+    /** A ring is halved only once it has been at most a quarter full for so many calls of {@link #trim}, so that a steady flow allocates nothing. */
+    private static final int SLACK_TRIMS = 10;
+
+    private final Budget.Loan loan;
 
     /** Rings, whose length is a power of two. Both rise from the point {@link #first} to the point {@link #last}. */
     private long[] positions = new long[2];
@@ -17,6 +32,15 @@ final class SentLedger {
     private long[] offsets = new long[2];
     private int first;
     private int last;
+
+    /** While this is set, the rings are kept half empty, so that they can be halved. */
+    private boolean owesHalf;
+
+    private int slackTrims;
+
+    SentLedger(Budget budget) {
+        this.loan = budget.newLoan();
+    }
 
     void restart() {
         first = last;
@@ -34,8 +58,26 @@ final class SentLedger {
         append(end, offset + bytes);
     }
 
-    boolean isFull() {
-        return last - first >= MAX_POINTS;
+    /** Whether another datagram may be {@linkplain #add added}. It borrows the room for that if it must. */
+    boolean makeRoom() {
+        slackTrims = 4 * points() > positions.length ? 0 : slackTrims;
+        if (owesHalf) {
+            return points() < positions.length / 2;
+        }
+        return points() < positions.length || (positions.length < MAX_POINTS && resize(2 * positions.length));
+    }
+
+    /** Called at intervals. Gives back half of the rings if they have been slack for long, or are more than a fair share. */
+    void trim() {
+        slackTrims = 4 * points() > positions.length ? 0 : Math.min(SLACK_TRIMS, slackTrims + 1);
+        owesHalf = positions.length > MIN_POINTS && (slackTrims == SLACK_TRIMS || loan.bytes() > loan.fairBytes());
+        if (owesHalf && points() <= positions.length / 2) {
+            owesHalf = !resize(positions.length / 2);
+        }
+    }
+
+    void close() {
+        loan.resize(0);
     }
 
     /** Nothing before that offset will be asked about again. */
@@ -82,10 +124,7 @@ final class SentLedger {
     }
 
     private void append(long position, long offset) {
-        if (last - first + 1 == positions.length) {
-            positions = doubled(positions);
-            offsets = doubled(offsets);
-        }
+        Invariant.requireAtMost(points() + 1, positions.length, "a datagram is sent only if the ledger has room");
         last++;
         set(position, offset);
     }
@@ -99,11 +138,24 @@ final class SentLedger {
         return ring[point & ring.length - 1];
     }
 
-    /** Two copies end to end, so that each point is found under the longer mask too. */
-    private static long[] doubled(long[] ring) {
-        long[] longer = new long[2 * ring.length];
-        System.arraycopy(ring, 0, longer, 0, ring.length);
-        System.arraycopy(ring, 0, longer, ring.length, ring.length);
-        return longer;
+    private int points() {
+        return last - first + 1;
+    }
+
+    private boolean resize(int length) {
+        boolean isGranted = loan.resize(length > MIN_POINTS ? (long) length * POINT_BYTES : 0);
+        if (isGranted) {
+            positions = resized(positions, length);
+            offsets = resized(offsets, length);
+        }
+        return isGranted;
+    }
+
+    private long[] resized(long[] ring, int length) {
+        long[] other = new long[length];
+        for (int point = first; point != last + 1; point++) {
+            other[point & length - 1] = at(ring, point);
+        }
+        return other;
     }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.server.feed;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Frame;
@@ -24,6 +26,11 @@ final class StrideIndex {
     private static final int FLAG_BITS = 2;
     private static final int ENTRY_BYTES = 16;
 
+    /** The entries first get this part of a stride's size, which does for messages of about 100 bytes. At most they need as much as the stride. */
+    private static final int FIRST_ENTRIES_DIVISOR = 8;
+
+    private static final int ENTRIES_GROWTH = 4;
+
     final UnsafeBuffer bytes;
 
     /** For the cache's choice of which index to reuse. */
@@ -34,6 +41,7 @@ final class StrideIndex {
 
     private final FilteredReaders audience;
     private final Memory memory;
+    private final StrideIndexes cache;
     private final Chain chain;
     private final IntArrayList batchOffsets = new IntArrayList();
 
@@ -41,19 +49,26 @@ final class StrideIndex {
     private UnsafeBuffer entries;
     private int entryCount;
 
-    /** For each 64 entries, a word for each of {@link #readers}. */
-    private UnsafeBuffer marks;
+    /** The cache's pages that hold the marks. For each 64 entries they have a <i>row</i>, with a word for each of {@link #readers}. */
+    private final List<UnsafeBuffer> pages = new ArrayList<>();
+
+    /** By row: its page, and where it starts there. */
+    private final UnsafeBuffer[] rowPages;
+
+    private final int[] rowStarts;
 
     private int readers;
     private int markedEntries;
     private long markedJoins;
 
-    StrideIndex(Memory memory, Geometry geometry, FilteredReaders audience) {
-        this.audience = audience;
+    StrideIndex(Memory memory, Geometry geometry, StrideIndexes cache) {
+        this.cache = cache;
+        this.audience = cache.readers;
         this.memory = memory;
         this.bytes = memory.allocate(geometry.strideBytes());
-        this.entries = memory.allocate(ENTRY_BYTES);
-        this.marks = memory.allocate(Long.BYTES);
+        this.entries = memory.allocate(geometry.strideBytes() / FIRST_ENTRIES_DIVISOR);
+        this.rowStarts = new int[geometry.strideBytes() / Frame.HEADER_BYTES / Long.SIZE + 1];
+        this.rowPages = new UnsafeBuffer[rowStarts.length];
         this.chain = new Chain(geometry);
     }
 
@@ -77,6 +92,16 @@ final class StrideIndex {
         batchOffsets.clear();
         entryCount = 0;
         markedEntries = 0;
+        cache.takeBack(pages);
+    }
+
+    /** Of the memory that it keeps for good, which leaves out the marks. */
+    int ownBytes() {
+        return bytes.capacity() + entries.capacity();
+    }
+
+    boolean hasMarks() {
+        return !pages.isEmpty();
     }
 
     /** Takes in what the caller has copied into {@link #bytes}, up to that position or the first batch that does not verify. */
@@ -103,7 +128,11 @@ final class StrideIndex {
 
     private void addEntry(int frame, int frameEnd, int batch, int count) {
         int at = entryCount++ * ENTRY_BYTES;
-        entries = withRoom(entries, at + ENTRY_BYTES);
+        if (at + ENTRY_BYTES > entries.capacity()) {
+            UnsafeBuffer larger = memory.allocate(Math.min(bytes.capacity(), ENTRIES_GROWTH * entries.capacity()));
+            larger.putBytes(0, entries, 0, at);
+            entries = larger;
+        }
         entries.putInt(at + FRAME, frame);
         entries.putInt(at + FRAME_END, frameEnd);
         entries.putInt(at + BATCH, batch);
@@ -120,14 +149,14 @@ final class StrideIndex {
         if (markedEntries == 0) {
             markedJoins = audience.joins();
             readers = audience.numbers();
-            markedEntries = 0;
+            cache.takeBack(pages);
         }
         for (; markedEntries < entryCount; markedEntries++) {
-            int row = markedEntries / Long.SIZE * readers * Long.BYTES;
             if (markedEntries % Long.SIZE == 0) {
-                marks = withRoom(marks, row + readers * Long.BYTES);
-                marks.setMemory(row, readers * Long.BYTES, (byte) 0);
+                addRow(markedEntries / Long.SIZE);
             }
+            UnsafeBuffer marks = rowPages[markedEntries / Long.SIZE];
+            int row = rowStarts[markedEntries / Long.SIZE];
             for (int i = audience.match(bytes, frameOffset(markedEntries)) - 1; i >= 0; i--) {
                 int at = row + audience.matched(i) * Long.BYTES;
                 if (audience.matched(i) < readers) {
@@ -137,10 +166,23 @@ final class StrideIndex {
         }
     }
 
+    private void addRow(int row) {
+        int rowBytes = readers * Long.BYTES;
+        int start = row == 0 ? 0 : rowStarts[row - 1] + rowBytes;
+        if (row == 0 || start + rowBytes > pages.getLast().capacity()) {
+            pages.add(cache.lendPage(this));
+            start = 0;
+        }
+        rowPages[row] = pages.getLast();
+        rowStarts[row] = start;
+        rowPages[row].setMemory(start, rowBytes, (byte) 0);
+    }
+
     /** The first entry from that one on that the reader wants; negative if there is none. */
     int nextWanted(int reader, int from) {
         for (int entry = from; entry < markedEntries; entry = (entry | Long.SIZE - 1) + 1) {
-            long word = marks.getLong((entry / Long.SIZE * readers + reader) * Long.BYTES) >>> entry;
+            int row = entry / Long.SIZE;
+            long word = rowPages[row].getLong(rowStarts[row] + reader * Long.BYTES) >>> entry;
             if (word != 0) {
                 return entry + Long.numberOfTrailingZeros(word);
             }
@@ -189,14 +231,5 @@ final class StrideIndex {
 
     boolean isTimeUncertain(int entry) {
         return (entries.getInt(entry * ENTRY_BYTES + COUNT) & IS_UNCERTAIN) != 0;
-    }
-
-    private UnsafeBuffer withRoom(UnsafeBuffer buffer, int neededBytes) {
-        if (neededBytes <= buffer.capacity()) {
-            return buffer;
-        }
-        UnsafeBuffer larger = memory.allocate(Math.max(2 * neededBytes, bytes.capacity() / ENTRY_BYTES));
-        larger.putBytes(0, buffer, 0, buffer.capacity());
-        return larger;
     }
 }

@@ -1,5 +1,8 @@
 package io.kestrel.server.feed;
 
+import org.agrona.concurrent.UnsafeBuffer;
+import java.util.ArrayDeque;
+import io.kestrel.client.Settings;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
@@ -9,6 +12,9 @@ import org.agrona.DirectBuffer;
 
 /**
  * A feed's least-recently-used cache of {@link StrideIndex}es. It takes no memory until a filtered reader comes.
+ *
+ * <p>Its bounds are in bytes, as an index is the larger the shorter the messages and the more readers there are. The marks are kept in
+ * pages, which are never freed but pass from index to index. Once all are in use, the least recently used index is dropped for its pages.
  *
  * <p>Readers that have fallen behind and drifted apart would each index every stride, and never catch up. So a late reader waits while
  * strides are being indexed a little behind it, as an elevator's passenger does. The hindmost thus takes along all whom it reaches.
@@ -21,15 +27,22 @@ final class StrideIndexes {
     private static final int MAX_CAPACITY = 64;
     private static final int CAPACITY_PER_READER = 4;
 
-    /** A reader that is so near the stream's end never waits. The cache holds all that such readers need. */
-    private static final int LIVE_STRIDES = MAX_CAPACITY / 2;
+    /** No further index is made once they have so much without their marks. */
+    private static final int MAX_INDEX_BYTES = 80 << 20;
+
+    /** This is exceeded only if the marks of a single stride need more. */
+    static final int MAX_MARK_BYTES = 64 << 20;
+
+    private static final int PAGES_PER_STRIDE_SIZE = 8;
 
     /** A reader waits only for one that is so near, which takes about a quarter of a second to reach it. */
     private static final int REACH_STRIDES = 256;
 
-    final FilteredReaders readers = new FilteredReaders();
+    final FilteredReaders readers;
 
     private final List<StrideIndex> indexes = new ArrayList<>();
+    private final ArrayDeque<UnsafeBuffer> freePages = new ArrayDeque<>();
+    private final int pageBytes;
     private final Memory memory;
     private final Geometry geometry;
     private final TermBuffers terms;
@@ -38,9 +51,18 @@ final class StrideIndexes {
     /** How often readers have asked for an index. */
     private long uses;
 
-    StrideIndexes(Memory memory, Geometry geometry, TermBuffers terms) {
+    private long markBytes;
+
+    /** A reader that is so near the stream's end never waits. The cache holds all that such readers need. */
+    private int liveStrides = MAX_CAPACITY / 2;
+
+    /** @param feeds how many the process has */
+    StrideIndexes(Memory memory, Settings settings, TermBuffers terms, int feeds) {
+        this.readers = new FilteredReaders(feeds);
         this.memory = memory;
-        this.geometry = geometry;
+        this.geometry = settings.geometry();
+        this.pageBytes = Math.max(
+                geometry.strideBytes() / PAGES_PER_STRIDE_SIZE, FeedGroup.mostSessions(settings) * Long.BYTES);
         this.terms = terms;
     }
 
@@ -49,7 +71,7 @@ final class StrideIndexes {
         uses++;
         long stride = geometry.strideStart(position);
         boolean isApproached = false;
-        boolean isLate = terms.commit() - position > (long) LIVE_STRIDES * geometry.strideBytes();
+        boolean isLate = terms.commit() - position > (long) liveStrides * geometry.strideBytes();
         for (int i = 0; isLate && i < indexes.size(); i++) {
             StrideIndex index = indexes.get(i);
             long behind = (stride - index.stride()) / geometry.strideBytes();
@@ -86,6 +108,42 @@ final class StrideIndexes {
         return index;
     }
 
+    /** A page for that index's marks, which holds at least a row. */
+    UnsafeBuffer lendPage(StrideIndex borrower) {
+        if (freePages.isEmpty() && markBytes + pageBytes > MAX_MARK_BYTES) {
+            dropOldestBeside(borrower);
+        }
+        if (freePages.isEmpty()) {
+            markBytes += pageBytes;
+            return memory.allocate(pageBytes);
+        }
+        return freePages.pop();
+    }
+
+    /** Empties the list. */
+    void takeBack(List<UnsafeBuffer> pages) {
+        while (!pages.isEmpty()) {
+            freePages.push(pages.removeLast());
+        }
+    }
+
+    private void dropOldestBeside(StrideIndex kept) {
+        StrideIndex oldest = null;
+        int marked = 0;
+        for (int i = 0; i < indexes.size(); i++) {
+            StrideIndex index = indexes.get(i);
+            if (index != kept && index.hasMarks()) {
+                marked++;
+                oldest = oldest == null || index.usedAt < oldest.usedAt ? index : oldest;
+            }
+        }
+        if (oldest != null) {
+            oldest.reset(-1);
+            oldest.leadsUntil = 0;
+            liveStrides = Math.max(TURN_STRIDES, marked / 2);
+        }
+    }
+
     private StrideIndex find(long stride) {
         if (history != terms.historyId() || streamId != terms.streamId()) {
             history = terms.historyId();
@@ -93,6 +151,7 @@ final class StrideIndexes {
             indexes.forEach(index -> index.reset(-1));
         }
         StrideIndex chosen = null;
+        long indexBytes = 0;
         for (int i = 0; i < indexes.size(); i++) {
             StrideIndex index = indexes.get(i);
             if (index.stride() == stride) {
@@ -100,12 +159,16 @@ final class StrideIndexes {
                 return index;
             }
             index.leadsUntil = index.stride() == stride - geometry.strideBytes() ? 0 : index.leadsUntil;
+            indexBytes += index.ownBytes();
             chosen = chosen == null || index.usedAt < chosen.usedAt ? index : chosen;
         }
-        if (indexes.size() < Math.clamp((long) CAPACITY_PER_READER * readers.numbers(), MIN_CAPACITY, MAX_CAPACITY)) {
-            chosen = new StrideIndex(memory, geometry, readers);
+        int capacity = Math.clamp((long) CAPACITY_PER_READER * readers.numbers(), MIN_CAPACITY, MAX_CAPACITY);
+        if (chosen == null || (chosen.stride() >= 0 && indexes.size() < capacity && indexBytes < MAX_INDEX_BYTES)) {
+            chosen = new StrideIndex(memory, geometry, this);
             indexes.add(chosen);
         }
+        // If the marks have become smaller, as readers have left, the cache holds more again.
+        liveStrides = chosen.stride() < 0 ? liveStrides : Math.max(liveStrides, indexes.size() / 2);
         chosen.reset(stride);
         chosen.usedAt = uses;
         chosen.leadsUntil = uses + (TURN_STRIDES + 1L) * readers.numbers();

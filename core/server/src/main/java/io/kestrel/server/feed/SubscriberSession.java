@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.log.Budget;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Marker;
 import io.kestrel.server.census.ReaderCensus;
@@ -56,7 +57,8 @@ final class SubscriberSession {
     boolean awaitsEnd;
 
     private final Feed feed;
-    private final SendWindow sendWindow = new SendWindow(MOST_PATH_LOSS);
+    private final SendWindow sendWindow;
+    private final Budget.Loan gapLoan;
     /** Earned by getting on, so that a reader that only ever asks again gets a trickle, but one that lost much does not. */
     private final TokenBucket repairs;
 
@@ -97,10 +99,19 @@ final class SubscriberSession {
         this.heardNs = nowNs;
         this.listing = feed.feedGroup.census.open(session.grant(), session.address(), nowNs);
         this.isPeer = session.grant().role() == Grant.Role.NODE;
+        this.gapLoan = feed.budget.newLoan();
+        this.sendWindow = new SendWindow(MOST_PATH_LOSS, gapLoan);
         this.sender = new SupplySender(feed, session, sendWindow);
         this.takesLink = feed.takesLink(session);
         this.member = feed.multicastsTo(session.grant()) ? feed.multicast.add(this, sendWindow) : null;
         this.repairs = new TokenBucket(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
+    }
+
+    /** Gives back all that it has reserved and borrowed. */
+    void close() {
+        sender.close();
+        listing.close();
+        gapLoan.resize(0);
     }
 
     long sent() {

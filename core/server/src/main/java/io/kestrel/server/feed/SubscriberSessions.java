@@ -236,6 +236,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
                 close(subscriberSession);
                 displaced = feed.feedGroup.keyToDisplace();
             } else {
+                subscriberSession.sender.trim();
                 feed.offers.offerUnasked(subscriberSession);
             }
         }
@@ -276,8 +277,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
             inTurn.get(i).index = i;
         }
         schedule.reset(inTurn.size());
-        subscriberSession.sender.close();
-        subscriberSession.listing.close();
+        subscriberSession.close();
         if (subscriberSession.member != null) {
             feed.multicast.remove(subscriberSession.member);
         }

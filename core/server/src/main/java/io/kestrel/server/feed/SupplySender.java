@@ -33,7 +33,7 @@ final class SupplySender implements SendWindow.Source {
     private final Feed feed;
     private final Session session;
     private final SendWindow sendWindow;
-    private final SentLedger ledger = new SentLedger();
+    private final SentLedger ledger;
     private final JumboFrames jumbo = new JumboFrames(this::routePayloadBytes);
     private final int usualDatagramBytes;
     private final boolean isPeer;
@@ -57,6 +57,7 @@ final class SupplySender implements SendWindow.Source {
         this.feed = feed;
         this.session = session;
         this.sendWindow = sendWindow;
+        this.ledger = new SentLedger(feed.budget);
         this.usualDatagramBytes = Math.min(session.datagramBytes(), feed.usualDatagramBytes);
         sendWindow.setDatagramBytes(usualDatagramBytes);
         this.filter = new ReaderFilter(feed, session);
@@ -88,12 +89,12 @@ final class SupplySender implements SendWindow.Source {
 
     /** Whether the windows let anything out now. */
     boolean maySend(long commit) {
-        return sendWindow.sendable(ledger.offsetOf(commit)) > 0;
+        return sendWindow.sendable(ledger.offsetOf(commit)) > 0 && ledger.makeRoom();
     }
 
-    /** As {@link SendWindow#dueAt}. */
+    /** As {@link SendWindow#dueAt}. A reader whose ledger is full waits for its next status. */
     long dueAt(long commit) {
-        return ledger.positionOf(sendWindow.dueAt(ledger.offsetOf(commit)));
+        return ledger.makeRoom() ? ledger.positionOf(sendWindow.dueAt(ledger.offsetOf(commit))) : TurnSchedule.NEVER;
     }
 
     void markAsStandby() {
@@ -127,6 +128,9 @@ final class SupplySender implements SendWindow.Source {
         long received = ledger.offsetOf(demand.received());
         long news = Math.max(0, Math.min(received, sendWindow.sent()) - sendWindow.acknowledged());
         sendWindow.onStatus(received, Math.min(demand.window(), maxWindowBytes));
+        if (isFiltered) {
+            sendWindow.narrowTo(received, Math.min(demand.window(), maxWindowBytes));
+        }
         jumbo.onAcknowledged(received);
         ledger.forgetBefore(sendWindow.acknowledged());
         strides.onReceived(ledger.positionOf(sendWindow.acknowledged()));
@@ -178,7 +182,7 @@ final class SupplySender implements SendWindow.Source {
                                 * feed.reader.geometry().strideBytes());
         // The headers of runs can make an extract longer than its range.
         long available = ledger.offsetOf(end) + session.datagramBytes();
-        return turnEnd > sent() && !ledger.isFull() ? sendWindow.advance(available, turnBytes, this) : 0;
+        return turnEnd > sent() ? sendWindow.advance(available, turnBytes, this) : 0;
     }
 
     boolean isStuck() {
@@ -189,7 +193,13 @@ final class SupplySender implements SendWindow.Source {
         return stuck && feed.nowNs < missingUntilNs;
     }
 
+    void trim() {
+        ledger.trim();
+        sendWindow.trim();
+    }
+
     void close() {
+        ledger.close();
         releaseStrides();
         filter.close();
     }
@@ -277,7 +287,7 @@ final class SupplySender implements SendWindow.Source {
         long end = isRepair ? ledger.positionOf(repairEnd) : turnEnd;
         // As for any reader, the revocation is looked up after the commit position was read, and the history after the
         // copy.
-        StrideIndex index = (isRepair || position < end) && mayHave(end) ? indexOf(position) : null;
+        StrideIndex index = (isRepair || (position < end && ledger.makeRoom())) && mayHave(end) ? indexOf(position) : null;
         if (index == null || history != feed.terms.historyId()) {
             return 0;
         }

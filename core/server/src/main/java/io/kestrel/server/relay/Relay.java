@@ -126,7 +126,7 @@ public final class Relay implements AutoCloseable {
                             .map(cluster::feedAddress)
                             .toList()
                     : shuffled;
-            FeedGroup group = new FeedGroup(host, settings, List.of(listenAddress), readers);
+            FeedGroup group = new FeedGroup(host, settings, List.of(listenAddress), options.threads, readers);
 
             for (Map.Entry<Network, Socket> bound : sockets.entrySet()) {
 

@@ -1,5 +1,6 @@
 package io.kestrel.sim.world;
 
+import io.kestrel.log.Budget;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.KnownMembers;
@@ -13,6 +14,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A process: workers that are paused and killed together, and the {@link Host} that they see. */
 public final class Program {
+    /** What the launcher gives a node or a relay. */
+    private static final long HEAP_BYTES = 528 << 20;
+
     final World world;
     final Machine machine;
     final List<SimNetwork> networks = new ArrayList<>();
@@ -47,7 +51,8 @@ public final class Program {
                 address -> address,
                 Address::parse,
                 new KnownMembers(),
-                world.ciphers.newEncryption(stream("salts")));
+                world.ciphers.newEncryption(stream("salts")),
+                new Budget(HEAP_BYTES));
     }
 
     public Machine machine() {
