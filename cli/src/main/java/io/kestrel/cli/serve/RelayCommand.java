@@ -1,5 +1,7 @@
 package io.kestrel.cli.serve;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import io.kestrel.chost.CHost;
 import io.kestrel.chost.OwnRelay;
 import io.kestrel.cli.census.ListingService;
@@ -156,8 +158,7 @@ public final class RelayCommand implements Runnable {
         AddressCheck.onThisHost(cluster.nodes()).ofRelay(listen, address).require();
         List<Long> feeds = options.feeds(upstreams);
         CompletableFuture<Void> stop = Termination.interceptInServer();
-        try (Relay relay = new Relay(
-                        Hosts.of(cluster, feeds), cluster, key(), address, feeds, new Relay.Options(threads));
+        try (Relay relay = startRelay(cluster, address, feeds);
                 SoupServer soup = soupAddress == null ? null : serveSoup(relay, address);
                 MoldServer mold = line.map(it -> new MoldServer(
                                 () -> relay.cluster().withRelays(List.of(address)), relay::isCurrent, key(), it))
@@ -178,6 +179,17 @@ public final class RelayCommand implements Runnable {
                     Output.object().put("pid", ProcessHandle.current().pid()).put("metrics", metrics.url()));
             stop.join();
         }
+    }
+
+    private Relay startRelay(Cluster cluster, long address, List<Long> feeds) {
+        Relay relay = new Relay(Hosts.of(cluster, feeds), cluster, key(), address, feeds, new Relay.Options(threads));
+        if ((soupAddress != null || cSocket != null)
+                && ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+            long own = system.getOpenFileDescriptorCount();
+            // A quarter of the rest is kept for sweeps, lines, metrics and connections that have yet to log in.
+            Hosts.BUDGET.limitDescriptors(() -> (system.getMaxFileDescriptorCount() - own) / 4 * 3);
+        }
+        return relay;
     }
 
     private List<Worker> workersOf(Relay relay) {

@@ -1,5 +1,6 @@
 package io.kestrel.log;
 
+import java.util.function.LongSupplier;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -18,7 +19,8 @@ public final class Budget {
     private final long lendableBytes;
     private final AtomicLong unlentBytes;
     private long unreservedBytes;
-    private long freeDescriptors = Integer.MAX_VALUE;
+    private LongSupplier descriptors = () -> Long.MAX_VALUE;
+    private long reservedDescriptors;
 
     /** The most that one session, or one part of a server, holds apart from its loans. */
     public record Need(long heapBytes, int descriptors) {
@@ -38,9 +40,9 @@ public final class Budget {
         return Math.ceilDiv(reservedBytes, RESERVED_EIGHTHS) * EIGHTHS;
     }
 
-    /** For a server that has opened its own descriptors, and has so many left for sessions. Until then they are not counted. */
-    public synchronized void setFreeDescriptors(long descriptors) {
-        freeDescriptors = descriptors;
+    /** For a server that has opened its own descriptors: how many its limit, which may be raised, leaves for sessions. Until then any number will do. */
+    public synchronized void limitDescriptors(LongSupplier forSessions) {
+        descriptors = forSessions;
     }
 
     public synchronized long unreservedBytes() {
@@ -56,17 +58,17 @@ public final class Budget {
         if (need.heapBytes > unreservedBytes) {
             return Optional.of("has as many sessions as its heap holds; raise -Xmx in its KESTREL_JAVA_OPTS.");
         }
-        if (need.descriptors > Math.max(0, freeDescriptors)) {
-            return Optional.of("has as many sessions as its descriptors allow; raise its limit, as with `ulimit -n`.");
+        if (need.descriptors > 0 && reservedDescriptors + need.descriptors > descriptors.getAsLong()) {
+            return Optional.of("has as many sessions as its descriptors allow; raise its limit, as with `prlimit --nofile`.");
         }
         unreservedBytes -= need.heapBytes;
-        freeDescriptors -= need.descriptors;
+        reservedDescriptors += need.descriptors;
         return Optional.empty();
     }
 
     public synchronized void release(Need need) {
         unreservedBytes += need.heapBytes;
-        freeDescriptors += need.descriptors;
+        reservedDescriptors -= need.descriptors;
     }
 
     /** It starts empty. */
