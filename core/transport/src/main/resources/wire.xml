@@ -37,7 +37,7 @@
     <field name="firstTopic" id="30" type="int64" description="With the next two, the key's ReadLimit"/>
     <field name="endTopic" id="31" type="int64"/>
     <field name="readFlags" id="32" type="int8"/>
-    <field name="gateway" id="40" type="int32" description="A client ID that the connection publishes as, by which a lane finds its dead predecessor; or -1"/>
+    <field name="gateway" id="40" type="int32" description="A client ID that the connection publishes as, by which a lane finds its dead predecessor; or -1, or -2 if it has only an operator's commands"/>
     <field name="tunnel" id="70" type="int64" description="The name of a relay's tunnel through which the pipe is to go, or 0"/>
     <field name="isWriteLimited" id="33" type="int8" sinceVersion="9" description="With the next two, the key's WriteLimit"/>
     <field name="firstWriteTopic" id="34" type="int64" sinceVersion="9"/>

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.transport.Handshake;
 import io.kestrel.client.publish.NodeSession;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.CloseGuard;
@@ -65,6 +66,7 @@ public final class Connection implements AutoCloseable {
     private NodeSession[] lines = {};
 
     private boolean haveMembersChanged;
+    private boolean hasCommanded;
     private long dueNs = Long.MIN_VALUE;
     private boolean polling;
     private boolean closed;
@@ -323,8 +325,9 @@ public final class Connection implements AutoCloseable {
 
     /** Called when a publisher has been added, or has ended. */
     void onPublishersChanged() {
+        int gateway = requests.publishers.firstGateway();
         for (NodeSession line : lines) {
-            line.carry(requests.publishers.firstGateway(), clock.nanoTime());
+            line.carry(gateway == Handshake.NO_GATEWAY && hasCommanded ? Handshake.ONLY_COMMANDS : gateway, clock.nanoTime());
         }
     }
 
@@ -390,6 +393,8 @@ public final class Connection implements AutoCloseable {
         CompletableFuture<Void> done = requests.commands.command(type, client, seq);
         // A node takes no operator's command through a relay, which could have invented it.
         members.renounceRelay();
+        hasCommanded = true;
+        onPublishersChanged();
         touch();
         return done;
     }

@@ -3,6 +3,8 @@ package io.kestrel.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +54,10 @@ class FilterTest {
                 .isEqualTo(Filter.client(1).orTopics(3, 4));
     }
 
-    @Test
-    void tableFindsEachReaderThatWantsAMessageOnceWhileReadersComeAndGo() {
-        FilterTable table = new FilterTable();
+    @ParameterizedTest
+    @ValueSource(ints = {FilterTable.MAX_ENTRIES, 100, 0})
+    void tableFindsEachReaderThatWantsAMessageOnceWhileReadersComeAndGo(int maxEntries) {
+        FilterTable table = new FilterTable(maxEntries);
         Map<Integer, Filter> readers = new TreeMap<>();
         for (int round = 0; round < 5000; round++) {
             int reader = random.nextInt(40);
@@ -71,6 +74,44 @@ class FilterTest {
                             .filter(each -> readers.get(each).passes(client, topic))
                             .toList());
         }
+    }
+
+    @Test
+    void indexNamesEveryReaderWhoseRangeOfAnyWidthHasTheNumber() {
+        RangeIndex index = new RangeIndex(1024);
+        List<Ranges> ranges = IntStream.range(0, 4 * Long.SIZE)
+                .mapToObj(reader -> {
+                    long width = Long.MAX_VALUE >>> reader % Long.SIZE;
+                    long first = random.nextLong(0, Math.max(1, Long.MAX_VALUE - width));
+                    return Ranges.ofBounds(first, first + random.nextLong(width / 2, Math.max(1, width)));
+                })
+                .toList();
+        IntStream.range(0, ranges.size()).forEach(reader -> index.add(reader, ranges.get(reader)));
+
+        for (int reader = 0; reader < ranges.size(); reader++) {
+            long[] bounds = ranges.get(reader).bounds();
+            for (long number : new long[] {bounds[0], bounds[0] + (bounds[1] - bounds[0]) / 2, bounds[1]}) {
+                IntStream.Builder candidates = IntStream.builder();
+                index.forEachCandidate(number, candidates);
+                assertThat(candidates.build()).contains(reader);
+            }
+            index.remove(reader, ranges.get(reader));
+        }
+        assertThat(index.isEmpty()).isTrue();
+    }
+
+    @Test
+    void numberThatNoneOfManyLargeFiltersHasIsCheckedAgainstHardlyAny() {
+        RangeIndex index = new RangeIndex(FilterTable.MAX_ENTRIES / 16);
+        for (int reader = 0; reader < 200; reader++) {
+            long[] topics = random.longs(Filter.MAX_RANGES, 1 << 20, 1 << 30).toArray();
+            index.add(reader, Filter.ofTopics(topics).topics());
+        }
+        IntStream.Builder candidates = IntStream.builder();
+
+        IntStream.range(0, 10_000).forEach(topic -> index.forEachCandidate(topic, candidates));
+
+        assertThat(candidates.build().count()).isLessThan(10_000 / 2);
     }
 
     /** Tables belong to different threads. A list that all of them read slows the one beside whose fields it happens to lie. */

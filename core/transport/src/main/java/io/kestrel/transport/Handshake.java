@@ -9,6 +9,9 @@ import java.util.concurrent.TimeUnit;
 /** The client's half of the handshake with one server. It can be run again whenever a session falls silent. */
 public final class Handshake {
     public static final int NO_GATEWAY = -1;
+
+    /** In place of a gateway: the connection has none, and carries an operator's command. A full lane keeps places for those. */
+    public static final int ONLY_COMMANDS = -2;
     /** How often a client asks a leader that has no room. */
     public static final long FULL_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 

@@ -22,7 +22,19 @@ import org.agrona.collections.Long2LongCounterMap;
 public final class FeedGroup {
     private static final int CROWD = 64;
 
+    /** What a session holds. Places beyond {@code max_sessions} are kept for peers that must catch up, and for relays, which take readers over. */
+    enum Place {
+        OF_PEER,
+        OF_RELAY,
+        COMMON
+    }
+
     private static final int PLACES_FOR_PEERS = 64;
+    private static final int PLACES_FOR_RELAYS = 256;
+
+    /** So many idle sessions may give way at each sweep. A reader that is turned away asks again several times a second. */
+    private static final int MAX_TURNED_AWAY = 64;
+
     /** A session can be closed only by its own feed, so one that displaces it is let in first. */
     private static final int MAX_DISPLACING = 16;
     /** Of the filters that take more than one datagram. */
@@ -61,6 +73,10 @@ public final class FeedGroup {
 
     private int nextCopyFeed;
     private int peers;
+    private int relays;
+    /** How many of the readers that found no place have yet to have one freed for them. */
+    private int turnedAway;
+
     private int busyFeeds;
     private long dealt;
     private int filterRanges;
@@ -85,7 +101,7 @@ public final class FeedGroup {
 
     /** With the places that are kept, and those of sessions that are about to be displaced. */
     static int mostSessions(Settings settings) {
-        return settings.maxSessions() + PLACES_FOR_PEERS + MAX_DISPLACING;
+        return settings.maxSessions() + PLACES_FOR_PEERS + PLACES_FOR_RELAYS + MAX_DISPLACING;
     }
 
     /**
@@ -123,27 +139,43 @@ public final class FeedGroup {
         busyFeeds = isBusy ? busyFeeds | bit : busyFeeds & ~bit;
     }
 
-    /** A peer that must catch up is let in even when subscribers have taken every place. */
-    synchronized boolean takePlace(Grant grant) {
+    /** Null if there is none. */
+    synchronized Place takePlace(Grant grant) {
         if (grant.role() == Grant.Role.NODE) {
             boolean free = peers + Math.min(clients.total(), maxSessions) < maxSessions + PLACES_FOR_PEERS;
             peers += free ? 1 : 0;
-            return free;
+            return free ? Place.OF_PEER : null;
         }
-        boolean free = peers + clients.total() < maxSessions
-                || (clients.total() < maxSessions + MAX_DISPLACING && clients.isOwedAPlace(grant.keyId()));
-        if (free) {
+        if (grant.role() == Grant.Role.RELAY && relays < PLACES_FOR_RELAYS) {
+            relays++;
+            return Place.OF_RELAY;
+        }
+        if (!isFull() || (clients.total() < maxSessions + MAX_DISPLACING && clients.isOwedAPlace(grant.keyId()))) {
             clients.add(grant.keyId());
+            return Place.COMMON;
         }
-        return free;
+        turnedAway = Math.min(MAX_TURNED_AWAY, turnedAway + 1);
+        return null;
     }
 
-    synchronized void leavePlace(Grant grant) {
-        if (grant.role() == Grant.Role.NODE) {
-            peers--;
-        } else {
-            clients.remove(grant.keyId());
+    synchronized void leavePlace(Place place, Grant grant) {
+        switch (place) {
+            case OF_PEER -> peers--;
+            case OF_RELAY -> relays--;
+            case COMMON -> {
+                clients.remove(grant.keyId());
+                turnedAway = Math.max(0, turnedAway - 1);
+            }
         }
+    }
+
+    /** Whether a reader has been turned away, for whom no common place has been left since. */
+    synchronized boolean isPlaceWanted() {
+        return turnedAway > 0;
+    }
+
+    private boolean isFull() {
+        return peers + clients.total() >= maxSessions;
     }
 
     /**

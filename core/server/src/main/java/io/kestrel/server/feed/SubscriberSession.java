@@ -32,10 +32,15 @@ final class SubscriberSession {
     private static final double MOST_PATH_LOSS = 1;
 
     private static final long JOINING_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Time enough for a reader that has been let in to send its filter, find its place and choose this source. */
+    private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(2);
+
     /** Beyond any stream, and low enough that adding a window to it cannot overflow. */
     private static final long MAX_POSITION = Long.MAX_VALUE / 2;
 
     final Session session;
+    final FeedGroup.Place place;
     final SupplySender sender;
     final ReaderCensus.Entry listing;
     /** Null unless the feed multicasts, and this is a relay. */
@@ -93,7 +98,12 @@ final class SubscriberSession {
 
     private long joinedNs;
 
-    SubscriberSession(Session session, Feed feed, long nowNs) {
+    /** When it was admitted, or last found in use. */
+    private long usedNs;
+
+    SubscriberSession(Session session, FeedGroup.Place place, Feed feed, long nowNs) {
+        this.place = place;
+        this.usedNs = nowNs;
         this.session = session;
         this.feed = feed;
         this.heardNs = nowNs;
@@ -142,6 +152,12 @@ final class SubscriberSession {
     /** Whether this is a reader of shared memory, which has the session only to say that it is behind. */
     boolean onlyReports() {
         return !flowing && readPosition >= 0;
+    }
+
+    /** For each sweep: whether the reader has long had this feed only as a spare source. */
+    boolean checkIdle(long atNs) {
+        usedNs = flowing || onlyReports() || feed.seekService.owesAnswerTo(this) ? atNs : usedNs;
+        return atNs - usedNs >= IDLE_NS;
     }
 
     /** Whether what the reader must handle next, when it last said, has left memory or is stale. A last marker is no message. */

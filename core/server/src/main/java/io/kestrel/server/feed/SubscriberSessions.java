@@ -210,7 +210,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
         return false;
     }
 
-    /** Counts the readers, and ends the sessions that are silent or whose keys have been revoked. */
+    /** Counts the readers, and ends the sessions that are silent, whose keys have been revoked, or that must give way to others. */
     void sweep(long nowNs) {
         int behind = 0;
         int flowing = 0;
@@ -225,9 +225,10 @@ final class SubscriberSessions implements Acceptor.Sessions {
             reporting += subscriberSession.onlyReports() ? 1 : 0;
             copies += subscriberSession.session.grant().keepsCopy() ? 1 : 0;
             noteClassOf(subscriberSession);
-            boolean isDisplaced = displaced.isPresent()
-                    && displaced.getAsLong()
-                            == subscriberSession.session.grant().keyId();
+            boolean isGreedy = displaced.isPresent()
+                    && displaced.getAsLong() == subscriberSession.session.grant().keyId();
+            boolean givesWay = subscriberSession.checkIdle(nowNs) && feed.feedGroup.isPlaceWanted();
+            boolean isDisplaced = subscriberSession.place == FeedGroup.Place.COMMON && (isGreedy || givesWay);
             boolean isSilent = nowNs - subscriberSession.heardNs > Feeds.SESSION_TIMEOUT_NS;
             if (isSilent) {
                 subscriberSession.listing.onTimedOut();
@@ -282,7 +283,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
             feed.multicast.remove(subscriberSession.member);
         }
         feed.auth.onClosed(subscriberSession.session);
-        feed.feedGroup.leavePlace(subscriberSession.session.grant());
+        feed.feedGroup.leavePlace(subscriberSession.place, subscriberSession.session.grant());
         onChanged();
     }
 
@@ -335,12 +336,13 @@ final class SubscriberSessions implements Acceptor.Sessions {
         if (byId.containsKey(session.id())) {
             close(byId.get(session.id()));
         }
-        if (!feed.feedGroup.takePlace(session.grant())) {
+        FeedGroup.Place place = feed.feedGroup.takePlace(session.grant());
+        if (place == null) {
             feed.feedGroup.refusals.onRefused(feed.counters, nowNs);
             return false;
         }
         feed.auth.onAdmitted(session);
-        SubscriberSession subscriberSession = new SubscriberSession(session, feed, nowNs);
+        SubscriberSession subscriberSession = new SubscriberSession(session, place, feed, nowNs);
         byId.put(session.id(), subscriberSession);
         subscriberSession.index = inTurn.size();
         inTurn.add(subscriberSession);

@@ -15,6 +15,9 @@ public final class LaneDirectory {
     /** The key is part of a gateway's identity, so that no key can take another's place by naming its client ID. */
     record Gateway(long keyId, int client) {}
 
+    /** Each lane has so many further places, for operators' commands. Those can end a shortage, as by revoking a key. */
+    static final int KEPT_PLACES = 4;
+
     final Secret cookies;
     final SessionRefusals refusals;
     final int placesPerLane;

@@ -64,6 +64,9 @@ final class PublisherSessions implements Acceptor.Sessions {
     /** Closed sessions whose requests the sequencer has yet to take or drop. */
     private final List<PublisherSession> draining = new ArrayList<>();
 
+    /** The sessions that have one of the {@link LaneDirectory#KEPT_PLACES}. */
+    private final List<PublisherSession> inKeptPlaces = new ArrayList<>();
+
     /** No session was last heard before this. */
     private long oldestHeardNs;
 
@@ -134,6 +137,11 @@ final class PublisherSessions implements Acceptor.Sessions {
         if (isFull() && nowNs - oldestHeardNs > CROWDED_TIMEOUT_NS) {
             closeIf(session -> nowNs - session.heardNs > CROWDED_TIMEOUT_NS, nowNs);
         }
+        if (gateway == Handshake.ONLY_COMMANDS
+                && grant.mayAdminister()
+                && inKeptPlaces.size() < LaneDirectory.KEPT_PLACES) {
+            return Vacancy.FREE;
+        }
         GatewayPlace last = isFull() ? directory.placeOf(new Gateway(grant.keyId(), gateway)) : null;
         if (last != null && last.lane == laneIndex) {
             switch (last.contest(nowNs)) {
@@ -150,10 +158,10 @@ final class PublisherSessions implements Acceptor.Sessions {
         }
         if (isFull() && counts.isOwedAPlace(grant.keyId())) {
             long greediest = counts.greediestKey();
-            close(slots.reversed().stream()
-                    .filter(it -> it.keyId() == greediest)
+            slots.reversed().stream()
+                    .filter(it -> it != null && it.keyId() == greediest && !inKeptPlaces.contains(it))
                     .findFirst()
-                    .orElseThrow());
+                    .ifPresent(this::close);
         }
         if (isFull() && directory.isFull(nowNs)) {
             directory.refusals.onRefused(node.counters(), nowNs);
@@ -171,7 +179,7 @@ final class PublisherSessions implements Acceptor.Sessions {
     public void onCarrying(long id, int gateway) {
         PublisherSession holder = byId.get(id);
         forgetPlace(holder);
-        if (gateway != Handshake.NO_GATEWAY) {
+        if (gateway >= 0) {
             holder.place = new GatewayPlace(new Gateway(holder.keyId(), gateway), laneIndex, holder);
             directory.add(holder.place);
         }
@@ -222,6 +230,9 @@ final class PublisherSessions implements Acceptor.Sessions {
                     nowNs);
         } else {
             publisherSession = new PublisherSession(session, slot, lane, region, rings, null, node.settings(), nowNs);
+        }
+        if (isFull()) {
+            inKeptPlaces.add(publisherSession);
         }
         slots.set(slot, publisherSession);
         byId.put(session.id(), publisherSession);
@@ -321,6 +332,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         publisherSession.isClosed = true;
         publisherSession.onClosed();
         byId.remove(publisherSession.session.id());
+        inKeptPlaces.remove(publisherSession);
         departed.add(publisherSession, node.nowNs());
         publishRoom();
         forgetPlace(publisherSession);
@@ -358,7 +370,7 @@ final class PublisherSessions implements Acceptor.Sessions {
     }
 
     private boolean isFull() {
-        return byId.size() >= directory.placesPerLane;
+        return byId.size() - inKeptPlaces.size() >= directory.placesPerLane;
     }
 
     private void publishRoom() {
