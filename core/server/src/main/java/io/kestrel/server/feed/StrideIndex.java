@@ -6,7 +6,6 @@ import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
-import io.kestrel.log.Memory;
 import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -33,6 +32,9 @@ final class StrideIndex {
 
     final UnsafeBuffer bytes;
 
+    /** What {@link #bytes} is the start of. It holds at least one of the cache's pages. */
+    final UnsafeBuffer block;
+
     /** For the cache's choice of which index to reuse. */
     long usedAt;
 
@@ -40,7 +42,6 @@ final class StrideIndex {
     long leadsUntil;
 
     private final FilteredReaders audience;
-    private final Memory memory;
     private final StrideIndexes cache;
     private final Chain chain;
     private final IntArrayList batchOffsets = new IntArrayList();
@@ -61,12 +62,12 @@ final class StrideIndex {
     private int markedEntries;
     private long markedJoins;
 
-    StrideIndex(Memory memory, Geometry geometry, StrideIndexes cache) {
+    StrideIndex(StrideIndexes cache, Geometry geometry, int pageBytes) {
         this.cache = cache;
         this.audience = cache.readers;
-        this.memory = memory;
-        this.bytes = memory.allocate(geometry.strideBytes());
-        this.entries = memory.allocate(geometry.strideBytes() / FIRST_ENTRIES_DIVISOR);
+        this.block = cache.allocate(Math.max(geometry.strideBytes(), pageBytes));
+        this.bytes = new UnsafeBuffer(block, 0, geometry.strideBytes());
+        this.entries = cache.allocate(geometry.strideBytes() / FIRST_ENTRIES_DIVISOR);
         this.rowStarts = new int[geometry.strideBytes() / Frame.HEADER_BYTES / Long.SIZE + 1];
         this.rowPages = new UnsafeBuffer[rowStarts.length];
         this.chain = new Chain(geometry);
@@ -91,17 +92,12 @@ final class StrideIndex {
         chain.startAt(newStride);
         batchOffsets.clear();
         entryCount = 0;
+        dropMarks();
+    }
+
+    void dropMarks() {
         markedEntries = 0;
         cache.takeBack(pages);
-    }
-
-    /** Of the memory that it keeps for good, which leaves out the marks. */
-    int ownBytes() {
-        return bytes.capacity() + entries.capacity();
-    }
-
-    boolean hasMarks() {
-        return !pages.isEmpty();
     }
 
     /** Takes in what the caller has copied into {@link #bytes}, up to that position or the first batch that does not verify. */
@@ -129,7 +125,7 @@ final class StrideIndex {
     private void addEntry(int frame, int frameEnd, int batch, int count) {
         int at = entryCount++ * ENTRY_BYTES;
         if (at + ENTRY_BYTES > entries.capacity()) {
-            UnsafeBuffer larger = memory.allocate(Math.min(bytes.capacity(), ENTRIES_GROWTH * entries.capacity()));
+            UnsafeBuffer larger = cache.allocate(Math.min(bytes.capacity(), ENTRIES_GROWTH * entries.capacity()));
             larger.putBytes(0, entries, 0, at);
             entries = larger;
         }

@@ -13,8 +13,9 @@ import org.agrona.DirectBuffer;
 /**
  * A feed's least-recently-used cache of {@link StrideIndex}es. It takes no memory until a filtered reader comes.
  *
- * <p>Its bounds are in bytes, as an index is the larger the shorter the messages and the more readers there are. The marks are kept in
- * pages, which are never freed but pass from index to index. Once all are in use, the least recently used index is dropped for its pages.
+ * <p>Its bound is in bytes, as an index is the larger the shorter the messages and the more readers there are. Only a collection would
+ * free its memory, so that is passed on instead. The marks are kept in pages, which are cut from the buffers of indexes that are out of
+ * use. A crowd's cache thus has fewer indexes, and gets them back once the crowd has gone.
  *
  * <p>Readers that have fallen behind and drifted apart would each index every stride, and never catch up. So a late reader waits while
  * strides are being indexed a little behind it, as an elevator's passenger does. The hindmost thus takes along all whom it reaches.
@@ -27,13 +28,10 @@ final class StrideIndexes {
     private static final int MAX_CAPACITY = 64;
     private static final int CAPACITY_PER_READER = 4;
 
-    /** No further index is made once they have so much without their marks. */
-    private static final int MAX_INDEX_BYTES = 80 << 20;
+    /** No further index is made once all have so much, unless the marks of a single stride need that. */
+    static final int MAX_BYTES = 80 << 20;
 
-    /** This is exceeded only if the marks of a single stride need more. */
-    static final int MAX_MARK_BYTES = 64 << 20;
-
-    private static final int PAGES_PER_STRIDE_SIZE = 8;
+    private static final int PAGES_PER_INDEX = 16;
 
     /** A reader waits only for one that is so near, which takes about a quarter of a second to reach it. */
     private static final int REACH_STRIDES = 256;
@@ -41,6 +39,13 @@ final class StrideIndexes {
     final FilteredReaders readers;
 
     private final List<StrideIndex> indexes = new ArrayList<>();
+
+    /** Those whose buffers have been cut into pages. */
+    private final List<StrideIndex> cutUp = new ArrayList<>();
+
+    /** Those that are neither in the cache nor cut up. */
+    private final ArrayDeque<StrideIndex> spares = new ArrayDeque<>();
+
     private final ArrayDeque<UnsafeBuffer> freePages = new ArrayDeque<>();
     private final int pageBytes;
     private final Memory memory;
@@ -51,10 +56,10 @@ final class StrideIndexes {
     /** How often readers have asked for an index. */
     private long uses;
 
-    private long markBytes;
+    private long allocatedBytes;
 
-    /** A reader that is so near the stream's end never waits. The cache holds all that such readers need. */
-    private int liveStrides = MAX_CAPACITY / 2;
+    /** Whether the bound has cost the cache an index. */
+    private boolean isShort;
 
     /** @param feeds how many the process has */
     StrideIndexes(Memory memory, Settings settings, TermBuffers terms, int feeds) {
@@ -62,7 +67,7 @@ final class StrideIndexes {
         this.memory = memory;
         this.geometry = settings.geometry();
         this.pageBytes = Math.max(
-                geometry.strideBytes() / PAGES_PER_STRIDE_SIZE, FeedGroup.mostSessions(settings) * Long.BYTES);
+                geometry.strideBytes() / PAGES_PER_INDEX, FeedGroup.mostSessions(settings) * Long.BYTES);
         this.terms = terms;
     }
 
@@ -71,6 +76,8 @@ final class StrideIndexes {
         uses++;
         long stride = geometry.strideStart(position);
         boolean isApproached = false;
+        // A reader that is so near the stream's end never waits. The cache holds all that such readers need.
+        int liveStrides = Math.max(TURN_STRIDES, (isShort ? indexes.size() : MAX_CAPACITY) / 2);
         boolean isLate = terms.commit() - position > (long) liveStrides * geometry.strideBytes();
         for (int i = 0; isLate && i < indexes.size(); i++) {
             StrideIndex index = indexes.get(i);
@@ -108,14 +115,20 @@ final class StrideIndexes {
         return index;
     }
 
+    /** All of the indexes' memory comes from here. */
+    UnsafeBuffer allocate(int bytes) {
+        allocatedBytes += bytes;
+        return memory.allocate(bytes);
+    }
+
     /** A page for that index's marks, which holds at least a row. */
     UnsafeBuffer lendPage(StrideIndex borrower) {
-        if (freePages.isEmpty() && markBytes + pageBytes > MAX_MARK_BYTES) {
-            dropOldestBeside(borrower);
-        }
         if (freePages.isEmpty()) {
-            markBytes += pageBytes;
-            return memory.allocate(pageBytes);
+            StrideIndex donor = hasSpare() || indexes.size() == 1 ? takeSpare() : dropOldestBeside(borrower);
+            cutUp.add(donor);
+            for (int at = 0; at + pageBytes <= donor.block.capacity(); at += pageBytes) {
+                freePages.push(new UnsafeBuffer(donor.block, at, pageBytes));
+            }
         }
         return freePages.pop();
     }
@@ -127,20 +140,34 @@ final class StrideIndexes {
         }
     }
 
-    private void dropOldestBeside(StrideIndex kept) {
+    private boolean hasSpare() {
+        return !spares.isEmpty() || allocatedBytes < MAX_BYTES;
+    }
+
+    private StrideIndex takeSpare() {
+        return spares.isEmpty() ? new StrideIndex(this, geometry, pageBytes) : spares.pop();
+    }
+
+    private StrideIndex dropOldestBeside(StrideIndex kept) {
         StrideIndex oldest = null;
-        int marked = 0;
         for (int i = 0; i < indexes.size(); i++) {
             StrideIndex index = indexes.get(i);
-            if (index != kept && index.hasMarks()) {
-                marked++;
-                oldest = oldest == null || index.usedAt < oldest.usedAt ? index : oldest;
-            }
+            oldest = index != kept && (oldest == null || index.usedAt < oldest.usedAt) ? index : oldest;
         }
-        if (oldest != null) {
-            oldest.reset(-1);
-            oldest.leadsUntil = 0;
-            liveStrides = Math.max(TURN_STRIDES, marked / 2);
+        oldest.reset(-1);
+        indexes.remove(oldest);
+        isShort = true;
+        return oldest;
+    }
+
+    /** Once three quarters of the pages are free, all marks are dropped. They are made again as needed, in fewer pages. */
+    private void reclaimIfPagesAreSlack() {
+        if (cutUp.size() > MIN_CAPACITY && 4L * freePages.size() * pageBytes > 3L * cutUp.size() * geometry.strideBytes()) {
+            indexes.forEach(StrideIndex::dropMarks);
+            freePages.clear();
+            spares.addAll(cutUp);
+            cutUp.clear();
+            isShort = false;
         }
     }
 
@@ -151,7 +178,6 @@ final class StrideIndexes {
             indexes.forEach(index -> index.reset(-1));
         }
         StrideIndex chosen = null;
-        long indexBytes = 0;
         for (int i = 0; i < indexes.size(); i++) {
             StrideIndex index = indexes.get(i);
             if (index.stride() == stride) {
@@ -159,16 +185,16 @@ final class StrideIndexes {
                 return index;
             }
             index.leadsUntil = index.stride() == stride - geometry.strideBytes() ? 0 : index.leadsUntil;
-            indexBytes += index.ownBytes();
             chosen = chosen == null || index.usedAt < chosen.usedAt ? index : chosen;
         }
         int capacity = Math.clamp((long) CAPACITY_PER_READER * readers.numbers(), MIN_CAPACITY, MAX_CAPACITY);
-        if (chosen == null || (chosen.stride() >= 0 && indexes.size() < capacity && indexBytes < MAX_INDEX_BYTES)) {
-            chosen = new StrideIndex(memory, geometry, this);
+        reclaimIfPagesAreSlack();
+        if (indexes.size() < capacity && hasSpare()) {
+            chosen = takeSpare();
             indexes.add(chosen);
+        } else {
+            isShort |= indexes.size() < capacity;
         }
-        // If the marks have become smaller, as readers have left, the cache holds more again.
-        liveStrides = chosen.stride() < 0 ? liveStrides : Math.max(liveStrides, indexes.size() / 2);
         chosen.reset(stride);
         chosen.usedAt = uses;
         chosen.leadsUntil = uses + (TURN_STRIDES + 1L) * readers.numbers();

@@ -44,9 +44,7 @@ class StrideIndexesTest implements Appender.Checkpoints {
         }
 
         for (int visit = 0; visit < 2 * STRIDES; visit++) {
-            int start = visit * 5 % STRIDES * GEOMETRY.strideBytes();
-            StrideIndex index =
-                    indexes.fromArchive(start, new UnsafeBuffer(terms.ring().buffer(), start, GEOMETRY.strideBytes()));
+            StrideIndex index = indexOf(visit * 5 % STRIDES, indexes);
             int reader = visit * 161;
             index.markFor(reader);
 
@@ -59,7 +57,23 @@ class StrideIndexesTest implements Appender.Checkpoints {
                     .containsOnly(reader);
         }
 
-        assertThat(allocatedBytes).isLessThan(StrideIndexes.MAX_MARK_BYTES + STRIDES * 3L * GEOMETRY.strideBytes());
+        assertThat(allocatedBytes).isLessThan(StrideIndexes.MAX_BYTES + STRIDES * GEOMETRY.strideBytes());
+        assertThat(distinctIndexesOfAllStrides(indexes)).isLessThan(5);
+
+        IntStream.range(10, READERS).forEach(indexes.readers::remove);
+        distinctIndexesOfAllStrides(indexes);
+        long allocatedForTheCrowd = allocatedBytes;
+        assertThat(distinctIndexesOfAllStrides(indexes)).isEqualTo(STRIDES);
+        assertThat(allocatedBytes).isEqualTo(allocatedForTheCrowd);
+    }
+
+    private long distinctIndexesOfAllStrides(StrideIndexes indexes) {
+        return IntStream.range(0, STRIDES).mapToObj(stride -> indexOf(stride, indexes)).distinct().count();
+    }
+
+    private StrideIndex indexOf(int stride, StrideIndexes indexes) {
+        int start = stride * GEOMETRY.strideBytes();
+        return indexes.fromArchive(start, new UnsafeBuffer(terms.ring().buffer(), start, GEOMETRY.strideBytes()));
     }
 
     /** The cache calls nothing but {@link Memory#allocate}. */
