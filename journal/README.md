@@ -180,6 +180,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 
 ## Subscribers and relays
 
+- [One budget for a process](one-budget.md)
 - [Feeding 2,000 sockets from one sender](feeding-a-crowd.md)
 - [Replaying 8M messages a second](lending-replays.md)
 - [One sweep for all who are late](one-sweep.md)

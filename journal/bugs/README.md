@@ -586,3 +586,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-1072: a C program that had changed its folder, ended `main` or locked its memory never resumed](hang-1072-a-confined-c-program-never-resumed.md)
 - [crash-1057: under `ulimit -f`, opening a C handle killed the program](crash-1057-a-c-opening-killed-its-program.md)
 - [other-1102: the C library did not link with musl](other-1102-the-c-library-did-not-link-with-musl.md)
+- [crash-1050: distant filtered readers ended their relay, or every node in turn](crash-1050-distant-filtered-readers-filled-the-heap.md)
+- [crash-1051: twenty slow replays ended a relay that was 6 ms from the nodes](crash-1051-slow-replays-ended-a-distant-relay.md)
+- [crash-1056 and slow-1093: large filters took a table for each thread, or a search for each message](crash-1056-wide-ranges-ended-a-relay-with-many-threads.md)
+- [other-1092: a sending thread took up to 1.7 GiB for a crowd of filtered readers](other-1092-a-crowds-marks-took-a-gigabyte.md)
+- [access-1045: no key could be revoked while gateways had every place](access-1045-a-full-cluster-could-not-revoke.md)
+- [hang-1062: a relay's own subscribers kept it out of the nodes](hang-1062-a-restarted-relay-found-no-place.md)

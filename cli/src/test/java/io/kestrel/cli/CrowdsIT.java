@@ -2,8 +2,6 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.agrona.CloseHelper;
-import java.util.concurrent.locks.LockSupport;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
@@ -33,11 +31,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.Test;
 
 /** Real nodes and a real relay, with the launcher's own heap and collector, serve crowds of distant readers that stall and vanish. */
@@ -180,8 +180,8 @@ class CrowdsIT {
                         .map(each -> first + 2 * each)
                         .toArray())
                 : Filter.NONE.orTopics(first, first + 19_000);
-        Subscriber.Options options =
-                new Subscriber.Options(Via.UDP, List.of(Address.parse(relayAddress)), true).with(topics.orClient(CLIENT));
+        Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of(Address.parse(relayAddress)), true)
+                .with(topics.orClient(CLIENT));
         Reader reader = new Reader();
         reader.subscriber = new Subscriber(host, network, cluster, key, From.START, options);
         reader.subscriber.poll(reader); // This opens its socket.

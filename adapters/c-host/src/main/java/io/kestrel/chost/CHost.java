@@ -1,8 +1,8 @@
 package io.kestrel.chost;
 
-import io.kestrel.log.Budget;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.log.Budget;
 import io.kestrel.log.Memory;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.transport.Host;
@@ -81,10 +81,10 @@ public final class CHost implements AutoCloseable {
             Memory.Region memory = inbox.takeNext();
             if (memory == null) {
                 LockSupport.parkNanos(LOOK_NS);
-            } else if (host.budget().reserve(SESSION).orElse(null) instanceof String shortage) {
-                turnAway(memory, "The relay " + shortage);
             } else {
-                start(memory);
+                host.budget()
+                        .reserve(SESSION)
+                        .ifPresentOrElse(shortage -> turnAway(memory, "The relay " + shortage), () -> start(memory));
             }
         }
         sessions.forEach(Session::stop);

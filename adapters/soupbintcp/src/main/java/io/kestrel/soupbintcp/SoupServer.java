@@ -1,15 +1,15 @@
 package io.kestrel.soupbintcp;
 
-import io.kestrel.client.os.Hosts;
-import io.kestrel.log.Budget;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.TurnedAwayException;
 import io.kestrel.client.UnsettledOpeningException;
 import io.kestrel.client.Via;
+import io.kestrel.client.os.Hosts;
 import io.kestrel.feeds.Feed;
 import io.kestrel.feeds.FeedSource;
+import io.kestrel.log.Budget;
 import io.kestrel.log.Filter;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
@@ -221,26 +221,35 @@ public final class SoupServer implements AutoCloseable {
             reject(link, NOT_AUTHORIZED, "This key has been revoked; ask the operator for a new one.");
         } else if (!places.tryAcquire()) {
             reject(link, SESSION_NOT_AVAILABLE, "This relay has " + MAX_SESSIONS + " sessions; use another.");
-        } else if (Hosts.BUDGET.reserve(SESSION).orElse(null) instanceof String shortage) {
-            places.release();
-            reject(link, SESSION_NOT_AVAILABLE, "This relay " + shortage);
         } else {
             try {
-                lobby.leave(link);
-                keyIds.put(link, key.get().grant().keyId());
-                link.admit();
-                Optional<Feed> feed = login.session().isEmpty() ? feedOfBlankSession : Feed.parse(login.session());
-                if (feed.isPresent()) {
-                    serveFeed(link, login, key.get(), feed.get());
+                Optional<String> shortage = Hosts.BUDGET.reserve(SESSION);
+                if (shortage.isPresent()) {
+                    reject(link, SESSION_NOT_AVAILABLE, "This relay " + shortage.get());
                 } else {
-                    converse(link, login, key.get());
+                    admit(link, login, key.get());
                 }
             } finally {
-                keyIds.remove(link);
-                Hosts.BUDGET.release(SESSION);
                 places.release();
-                reclaim();
             }
+        }
+    }
+
+    private void admit(Link link, Login login, Key key) throws IOException, InterruptedException {
+        try {
+            lobby.leave(link);
+            keyIds.put(link, key.grant().keyId());
+            link.admit();
+            Optional<Feed> feed = login.session().isEmpty() ? feedOfBlankSession : Feed.parse(login.session());
+            if (feed.isPresent()) {
+                serveFeed(link, login, key, feed.get());
+            } else {
+                converse(link, login, key);
+            }
+        } finally {
+            keyIds.remove(link);
+            Hosts.BUDGET.release(SESSION);
+            reclaim();
         }
     }
 

@@ -28,7 +28,8 @@ enum HeapNeed {
         if (budget.reserve(Budget.Need.ofHeap(neededBytes)).isEmpty()) {
             return;
         }
-        long fitting = Math.max(Settings.defaults(1).maxSessions(), (budget.unreservedBytes() - tableBytes) / placeBytes);
+        long fitting =
+                Math.max(Settings.defaults(1).maxSessions(), (budget.unreservedBytes() - tableBytes) / placeBytes);
         if (settings.maxSessions() > fitting) {
             // Some collectors report less than -Xmx as usable.
             long neededMib = Math.ceilDiv(Budget.heapBytesFor(neededBytes), 1 << 20) + 32;

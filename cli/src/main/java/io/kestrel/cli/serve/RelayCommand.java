@@ -1,7 +1,6 @@
 package io.kestrel.cli.serve;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import io.kestrel.chost.CHost;
 import io.kestrel.chost.OwnRelay;
 import io.kestrel.cli.census.ListingService;
@@ -27,6 +26,7 @@ import io.kestrel.soupbintcp.SoupServer;
 import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Worker;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

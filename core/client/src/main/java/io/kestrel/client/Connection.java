@@ -1,10 +1,10 @@
 package io.kestrel.client;
 
-import io.kestrel.transport.Handshake;
 import io.kestrel.client.publish.NodeSession;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Handshake;
 import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -327,7 +327,9 @@ public final class Connection implements AutoCloseable {
     void onPublishersChanged() {
         int gateway = requests.publishers.firstGateway();
         for (NodeSession line : lines) {
-            line.carry(gateway == Handshake.NO_GATEWAY && hasCommanded ? Handshake.ONLY_COMMANDS : gateway, clock.nanoTime());
+            line.carry(
+                    gateway == Handshake.NO_GATEWAY && hasCommanded ? Handshake.ONLY_COMMANDS : gateway,
+                    clock.nanoTime());
         }
     }
 

@@ -1,8 +1,8 @@
 package io.kestrel.log;
 
-import java.util.function.LongSupplier;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * What all the sessions of one process may take of its heap and its descriptors. Any thread may use it.
@@ -59,7 +59,8 @@ public final class Budget {
             return Optional.of("has as many sessions as its heap holds; raise -Xmx in its KESTREL_JAVA_OPTS.");
         }
         if (need.descriptors > 0 && reservedDescriptors + need.descriptors > descriptors.getAsLong()) {
-            return Optional.of("has as many sessions as its descriptors allow; raise its limit, as with `prlimit --nofile`.");
+            return Optional.of(
+                    "has as many sessions as its descriptors allow; raise its limit, as with `prlimit --nofile`.");
         }
         unreservedBytes -= need.heapBytes;
         reservedDescriptors += need.descriptors;

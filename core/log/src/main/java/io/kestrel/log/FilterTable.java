@@ -1,8 +1,8 @@
 package io.kestrel.log;
 
-import java.util.function.IntConsumer;
-import java.util.BitSet;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 

@@ -1,10 +1,8 @@
 package io.kestrel.checks;
 
 import static io.kestrel.sim.world.World.MS;
-import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Budget;
@@ -18,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -53,8 +52,10 @@ class FilteredReaderBudgetTest {
     void distantCrowdReadsEverythingThroughLossAndThenGivesAllBackAtBothEnds() {
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(3000);
         moveAway(0.02);
-        List<Reader> readers =
-                Stream.generate(Reader::new).limit(6).map(Reader::polledByAThread).toList();
+        List<Reader> readers = Stream.generate(Reader::new)
+                .limit(6)
+                .map(Reader::polledByAThread)
+                .toList();
 
         rig.await("the nodes lend", () -> lentByNodes() > 0);
         rig.await("all have read", () -> readers.stream().allMatch(it -> it.read.size() == 3000));
@@ -69,10 +70,12 @@ class FilteredReaderBudgetTest {
     @Test
     void readerThatCanBorrowNothingStillReadsBatchesThatAreLongerThanItsRoom() {
         List<Sender> senders = IntStream.rangeClosed(1, 12)
-                .mapToObj(client -> new Sender(rig, rig.outside, client).awaitOpen().publish(1))
+                .mapToObj(client ->
+                        new Sender(rig, rig.outside, client).awaitOpen().publish(1))
                 .toList();
         rig.holdAtLeader("core", 10 * MS);
-        senders.forEach(sender -> assertThat(Stream.generate(sender::offer).limit(100)).containsOnly(true));
+        senders.forEach(
+                sender -> assertThat(Stream.generate(sender::offer).limit(100)).containsOnly(true));
         rig.await("all are in", () -> senders.stream().allMatch(sender -> sender.positions.size() == 101));
         takeAllOf(budget);
         Arrays.stream(rig.programs).forEach(node -> takeAllOf(node.host().budget()));

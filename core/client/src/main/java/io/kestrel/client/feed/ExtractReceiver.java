@@ -1,7 +1,7 @@
 package io.kestrel.client.feed;
 
-import io.kestrel.log.Budget;
 import io.kestrel.log.Batch;
+import io.kestrel.log.Budget;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Feeds;
@@ -173,7 +173,8 @@ public final class ExtractReceiver {
 
     /** How many bytes may be sent beyond those. */
     int roomBytes() {
-        return ExtractRoom.offerFor(Math.max(room.openBytes() - unreadBytes, isStarved() ? ExtractRoom.LEAST_BYTES : 0));
+        return ExtractRoom.offerFor(
+                Math.max(room.openBytes() - unreadBytes, isStarved() ? ExtractRoom.LEAST_BYTES : 0));
     }
 
     /** The source has said what it has, as it does several times a second. */

@@ -40,6 +40,7 @@ final class FeedSource {
 
     private static final long MAX_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    static final long FULL_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long FIRST_AVOIDED_NS = TimeUnit.SECONDS.toNanos(8);
     private static final long MAX_AVOIDED_NS = TimeUnit.MINUTES.toNanos(2);
 
@@ -135,6 +136,9 @@ final class FeedSource {
     /** Whether the reader has ever watched its socket in vain for much of a long round trip. Otherwise it may only poll seldom. */
     boolean hasTakenLong;
 
+    /** It had no place. Until then a reader that is served elsewhere does not ask again, so that a free place goes to one that is not. */
+    long fullUntilNs = Long.MIN_VALUE;
+
     private long avoidedNs = FIRST_AVOIDED_NS;
     private long askedNs;
 
@@ -182,6 +186,7 @@ final class FeedSource {
 
     void onSession(Session opened, int itsSegmentBytes, long nowNs) {
         session = opened;
+        fullUntilNs = Long.MIN_VALUE;
         segmentBytes = itsSegmentBytes;
         serial = 0;
         exchanges.forget();

@@ -8,6 +8,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.LongPath;
+import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -154,7 +155,12 @@ final class SourceListener implements Socket.Listener {
     }
 
     private void onHandshake(FeedSource source, int type) {
+        int attempt = source.handshake.attempt();
         Session opened = source.handshake.onDatagram(type, nowNs);
+        // Only an authentic refusal ends its attempt.
+        if (source.handshake.rejection() == Rejection.FULL && source.handshake.attempt() != attempt) {
+            source.fullUntilNs = nowNs + FeedSource.FULL_NS;
+        }
         if (opened != null) {
             monitor.showPass(source.handshake.givenPass());
             source.onSession(opened, source.handshake.segmentBytesOr(segmentBytes), nowNs);

@@ -128,6 +128,9 @@ final class SourceSelector {
         if (active.isOverdue()) {
             return urgentGapNs;
         }
+        if (nowNs < other.fullUntilNs && fitness().compareTo(Fitness.LEADER) >= 0) {
+            return -1;
+        }
         if (mayReplace(other, active)) {
             return nowNs < settledNs ? urgentGapNs : GAP_NS;
         }

@@ -1,8 +1,8 @@
 package io.kestrel.client.feed;
 
-import io.kestrel.log.Budget;
 import io.kestrel.client.Settings;
 import io.kestrel.client.members.MemberDirectory;
+import io.kestrel.log.Budget;
 import io.kestrel.log.Chain;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Filter;

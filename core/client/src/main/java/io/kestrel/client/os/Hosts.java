@@ -1,7 +1,7 @@
 package io.kestrel.client.os;
 
-import io.kestrel.log.Budget;
 import io.kestrel.client.Cluster;
+import io.kestrel.log.Budget;
 import io.kestrel.log.os.BootClock;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.log.os.KernelTick;

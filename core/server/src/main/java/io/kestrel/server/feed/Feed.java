@@ -1,11 +1,11 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.log.Budget;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.Settings;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.Budget;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.StreamId;

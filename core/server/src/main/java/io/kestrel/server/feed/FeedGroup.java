@@ -1,7 +1,7 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.log.Budget;
 import io.kestrel.client.Settings;
+import io.kestrel.log.Budget;
 import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.runtime.SessionCounts;
 import io.kestrel.server.runtime.SessionRefusals;

@@ -1,7 +1,7 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.log.Invariant;
 import io.kestrel.log.Budget;
+import io.kestrel.log.Invariant;
 import io.kestrel.transport.SendWindow;
 
 /**

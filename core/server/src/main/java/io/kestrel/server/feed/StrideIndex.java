@@ -1,11 +1,11 @@
 package io.kestrel.server.feed;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 

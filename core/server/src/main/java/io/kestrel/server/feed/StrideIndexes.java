@@ -1,14 +1,14 @@
 package io.kestrel.server.feed;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import java.util.ArrayDeque;
 import io.kestrel.client.Settings;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A feed's least-recently-used cache of {@link StrideIndex}es. It takes no memory until a filtered reader comes.
@@ -66,8 +66,8 @@ final class StrideIndexes {
         this.readers = new FilteredReaders(feeds);
         this.memory = memory;
         this.geometry = settings.geometry();
-        this.pageBytes = Math.max(
-                geometry.strideBytes() / PAGES_PER_INDEX, FeedGroup.mostSessions(settings) * Long.BYTES);
+        this.pageBytes =
+                Math.max(geometry.strideBytes() / PAGES_PER_INDEX, FeedGroup.mostSessions(settings) * Long.BYTES);
         this.terms = terms;
     }
 
@@ -162,7 +162,8 @@ final class StrideIndexes {
 
     /** Once three quarters of the pages are free, all marks are dropped. They are made again as needed, in fewer pages. */
     private void reclaimIfPagesAreSlack() {
-        if (cutUp.size() > MIN_CAPACITY && 4L * freePages.size() * pageBytes > 3L * cutUp.size() * geometry.strideBytes()) {
+        if (cutUp.size() > MIN_CAPACITY
+                && 4L * freePages.size() * pageBytes > 3L * cutUp.size() * geometry.strideBytes()) {
             indexes.forEach(StrideIndex::dropMarks);
             freePages.clear();
             spares.addAll(cutUp);

@@ -226,7 +226,8 @@ final class SubscriberSessions implements Acceptor.Sessions {
             copies += subscriberSession.session.grant().keepsCopy() ? 1 : 0;
             noteClassOf(subscriberSession);
             boolean isGreedy = displaced.isPresent()
-                    && displaced.getAsLong() == subscriberSession.session.grant().keyId();
+                    && displaced.getAsLong()
+                            == subscriberSession.session.grant().keyId();
             boolean givesWay = subscriberSession.checkIdle(nowNs) && feed.feedGroup.isPlaceWanted();
             boolean isDisplaced = subscriberSession.place == FeedGroup.Place.COMMON && (isGreedy || givesWay);
             boolean isSilent = nowNs - subscriberSession.heardNs > Feeds.SESSION_TIMEOUT_NS;

@@ -287,7 +287,8 @@ final class SupplySender implements SendWindow.Source {
         long end = isRepair ? ledger.positionOf(repairEnd) : turnEnd;
         // As for any reader, the revocation is looked up after the commit position was read, and the history after the
         // copy.
-        StrideIndex index = (isRepair || (position < end && ledger.makeRoom())) && mayHave(end) ? indexOf(position) : null;
+        StrideIndex index =
+                (isRepair || (position < end && ledger.makeRoom())) && mayHave(end) ? indexOf(position) : null;
         if (index == null || history != feed.terms.historyId()) {
             return 0;
         }

@@ -64,7 +64,8 @@ public final class SequencerPipe {
         this.memory = memory;
         this.queueBytes =
                 Math.max(windowBytes / 2, BitUtil.findNextPositivePowerOfTwo(Envelope.HEADER_BYTES + largestBytes));
-        this.queues = new SessionQueue[Math.ceilDiv(settings.maxSessions(), settings.lanes()) + LaneDirectory.KEPT_PLACES];
+        this.queues =
+                new SessionQueue[Math.ceilDiv(settings.maxSessions(), settings.lanes()) + LaneDirectory.KEPT_PLACES];
     }
 
     /** For the lane, when that slot gets a new session. */

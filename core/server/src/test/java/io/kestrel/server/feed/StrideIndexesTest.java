@@ -68,11 +68,15 @@ class StrideIndexesTest implements Appender.Checkpoints {
     }
 
     private long distinctIndexesOfAllStrides(StrideIndexes indexes) {
-        return IntStream.range(0, STRIDES).mapToObj(stride -> indexOf(stride, indexes)).distinct().count();
+        return IntStream.range(0, STRIDES)
+                .mapToObj(stride -> indexOf(stride, indexes))
+                .distinct()
+                .count();
     }
 
     private StrideIndex indexOf(int stride, StrideIndexes indexes) {
         int start = stride * GEOMETRY.strideBytes();
+        assertThat(indexes.mustWait(start)).isFalse();
         return indexes.fromArchive(start, new UnsafeBuffer(terms.ring().buffer(), start, GEOMETRY.strideBytes()));
     }
 
