@@ -592,3 +592,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-1092: a sending thread took up to 1.7 GiB for a crowd of filtered readers](other-1092-a-crowds-marks-took-a-gigabyte.md)
 - [access-1045: no key could be revoked while gateways had every place](access-1045-a-full-cluster-could-not-revoke.md)
 - [hang-1062: a relay's own subscribers kept it out of the nodes](hang-1062-a-restarted-relay-found-no-place.md)
+- [crash-1055: a node with 1.6 million segment files could not start](crash-1055-a-long-archive-filled-the-heap.md)

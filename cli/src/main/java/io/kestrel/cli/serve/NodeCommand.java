@@ -38,14 +38,16 @@ import io.kestrel.transport.Worker;
 import io.kestrel.transport.os.IsolationSwitch;
 import io.kestrel.transport.os.LifelineWatcher;
 import io.kestrel.transport.os.WorkerThread;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -371,10 +373,13 @@ public final class NodeCommand implements Runnable {
     }
 
     private boolean isFreshlyFormatted() {
-        String[] names = data.toFile().list();
-        return Files.exists(data.resolve(HardStateFile.FILE))
-                && names != null
-                && Arrays.stream(names).allMatch(name -> Segments.positionOf(name) < 0);
+        try (Stream<Path> files = Files.list(data)) {
+            return Files.exists(data.resolve(HardStateFile.FILE))
+                    && files.allMatch(
+                            file -> Segments.positionOf(file.getFileName().toString()) < 0);
+        } catch (IOException | UncheckedIOException _) {
+            return false;
+        }
     }
 
     /**

@@ -23,9 +23,7 @@ public final class Anchor {
 
     public Anchor(Disk disk) {
         this.disk = disk;
-        this.found = disk.list().stream()
-                .filter(name -> name.matches(PREFIX + "\\p{XDigit}{16}-\\d{1,18}"))
-                .toList();
+        this.found = disk.list(name -> name.startsWith(PREFIX) && name.matches(PREFIX + "\\p{XDigit}{16}-\\d{1,18}"));
         this.own = found.stream().filter(this::bearsItsOwnId).findFirst().orElse(null);
     }
 

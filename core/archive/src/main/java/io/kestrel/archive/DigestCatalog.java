@@ -63,7 +63,7 @@ public final class DigestCatalog {
     /** The first segment whose record is neither intact nor blank. */
     public OptionalLong firstDamaged() {
         List<Long> damaged = new ArrayList<>();
-        for (String name : disk.list()) {
+        for (String name : disk.list(each -> each.endsWith(SUFFIX))) {
             long first = Segments.positionOf(name, SUFFIX);
             if (first >= 0) {
                 for (long segment = first; segment < first + span() && damaged.isEmpty(); ) {
@@ -197,7 +197,7 @@ public final class DigestCatalog {
     /** Durably erases the imprints of that segment and all later ones, whose positions are about to hold other bytes. */
     public void eraseFrom(long segment) {
         disk.delete(COPY);
-        for (String name : disk.list()) {
+        for (String name : disk.list(each -> each.endsWith(SUFFIX))) {
             long first = Segments.positionOf(name, SUFFIX);
             if (first >= segment) {
                 disk.delete(name);

@@ -1,7 +1,10 @@
 package io.kestrel.archive;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -37,7 +40,25 @@ public interface Disk {
     /** Offsets and lengths of reads and writes are multiples of this, and so are their places in the buffer. */
     int blockBytes();
 
-    List<String> list();
+    /** Passes the name of each file, in no order. A folder may have millions, so this holds none. The action must not change the folder. */
+    void forEachName(Consumer<String> action);
+
+    /** In order. */
+    default List<String> list(Predicate<String> isWanted) {
+        List<String> names = new ArrayList<>();
+        forEachName(name -> {
+            if (isWanted.test(name)) {
+                names.add(name);
+            }
+        });
+        names.sort(null);
+        return names;
+    }
+
+    /** For a folder that is known to be small. */
+    default List<String> list() {
+        return list(_ -> true);
+    }
 
     /** Whether it holds nothing, but for what a new file system has. */
     default boolean isEmpty() {
@@ -46,7 +67,7 @@ public interface Disk {
 
     /** Whether {@link #list} would name it. */
     default boolean has(String name) {
-        return list().contains(name);
+        return !list(name::equals).isEmpty();
     }
 
     /** Returns null if there is no such file, and throws {@link CannotOpen} for any other failure. */

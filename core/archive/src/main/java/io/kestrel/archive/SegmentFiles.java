@@ -5,8 +5,6 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.io.UncheckedIOException;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentFiles {
     /** The first position of each file, expired ones and spares included. */
-    final NavigableSet<Long> listed = new TreeSet<>();
+    final SegmentSet listed;
 
     private final Segments segments;
     private final Disk disk;
@@ -35,6 +33,7 @@ final class SegmentFiles {
         this.segments = segments;
         this.disk = segments.disk();
         this.geometry = segments.geometry();
+        this.listed = new SegmentSet(geometry.segmentBytes());
         this.counters = counters;
         this.blankTail = memory.allocate(TailCopy.SLOTS * disk.blockBytes());
         this.catalog = segments.catalog(memory);
@@ -85,8 +84,9 @@ final class SegmentFiles {
             disk.rename(file, Segments.name(segment));
             // If the sync fails, the old name is gone all the same. The new one is not counted on until it has been
             // synced.
-            listed.removeIf(expired ->
-                    expired < segments.oldest() && Segments.name(expired).equals(file));
+            if (Segments.positionOf(file) < segments.oldest()) {
+                listed.remove(Segments.positionOf(file));
+            }
             disk.syncFolder();
             listed.add(segment);
             return true;
@@ -129,7 +129,7 @@ final class SegmentFiles {
             boolean needsFile = !disk.canCreate(blankTail.capacity()) && !disk.has(TailCopy.FILE);
             if (needsFile && hasExpiredFile() && !isKeptForSeals(listed.first())) {
                 repurpose(listed.first(), TailCopy.FILE, blankTail);
-            } else if (needsFile && listed.higher(logEnd) != null && isOnDisk(listed.last())) {
+            } else if (needsFile && listed.ceiling(logEnd + 1) != null && isOnDisk(listed.last())) {
                 repurpose(listed.last(), TailCopy.FILE, blankTail);
             }
             Disk.File file = disk.open(TailCopy.FILE);
@@ -149,13 +149,14 @@ final class SegmentFiles {
     /** Deletes an expired file if more than that many are waiting. */
     boolean dropExpiredBeyond(int kept) {
         synchronized (segments) {
-            boolean surplus = listed.headSet(segments.oldest()).stream()
+            boolean surplus = listed.stream()
+                            .takeWhile(segment -> segment < segments.oldest())
                             .skip(kept)
                             .findAny()
                             .isPresent()
                     && !isKeptForSeals(listed.first());
             if (surplus) {
-                disk.delete(Segments.name(listed.pollFirst()));
+                disk.delete(Segments.name(listed.removeFirst()));
             }
             return surplus;
         }
@@ -169,7 +170,7 @@ final class SegmentFiles {
 
     long totalBytes() {
         synchronized (segments) {
-            return (long) listed.size() * geometry.segmentBytes();
+            return listed.size() * geometry.segmentBytes();
         }
     }
 
@@ -219,7 +220,7 @@ final class SegmentFiles {
 
     private boolean hasExpiredFile() {
         while (!listed.isEmpty() && listed.first() < segments.oldest() && !isReusable(listed.first())) {
-            listed.pollFirst();
+            listed.removeFirst();
         }
         return !listed.isEmpty() && listed.first() < segments.oldest();
     }

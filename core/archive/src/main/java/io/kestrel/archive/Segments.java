@@ -5,9 +5,9 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Invariant;
 import io.kestrel.log.Memory;
+import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.NavigableSet;
+import java.util.Set;
 import java.util.function.LongToIntFunction;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -71,22 +71,25 @@ public final class Segments implements StrideSource {
         this.files = new SegmentFiles(this, smallFiles.memory(), counters);
         this.io = new StrideIo(disk, files, geometry, counters);
         this.forgeries = new SegmentForgeries(this);
-        List<String> names = disk.list();
-        for (String name : names) {
+        Set<String> notes = new HashSet<>();
+        disk.forEachName(name -> {
+            if (name.equals(EARLIER) || name.equals(SETTING_ASIDE)) {
+                notes.add(name);
+            }
             aside.onListed(name);
             strideHashes.onListed(name);
             long position = positionOf(name);
             if (position >= 0 && position == geometry.segmentStart(position)) {
                 files.listed.add(position);
             }
-        }
+        });
         Long start = startFile.readAndRepair();
         this.startWasRecorded = start != null;
         this.oldest = start != null ? start : files.listed.isEmpty() ? 0 : files.listed.first();
-        if (names.contains(EARLIER)) {
+        if (notes.contains(EARLIER)) {
             dropEarlier();
         }
-        if (names.contains(SETTING_ASIDE)) {
+        if (notes.contains(SETTING_ASIDE)) {
             finishSettingAside(Long.MAX_VALUE);
         }
     }
@@ -281,7 +284,7 @@ public final class Segments implements StrideSource {
     /** Takes the first segment out of the log, but keeps its file. After a crash in between, that file is merely missing from the start. */
     synchronized void setFirstAside(long segment, int expectedResets) {
         if (resets == expectedResets && segment == oldest) {
-            setAside(files.listed.subSet(segment, true, segment, true), Long.MAX_VALUE);
+            setAside(segment, segment + 1, Long.MAX_VALUE);
             expireBefore(segment + geometry.segmentBytes(), expectedResets);
         }
     }
@@ -291,9 +294,9 @@ public final class Segments implements StrideSource {
      * that start has been put there by an operator, and may be the last copy.
      */
     public synchronized void setUnexpiredAside() {
-        NavigableSet<Long> unexpired = files.listed.subSet(Math.min(expiry.end(), oldest), true, oldest, false);
-        if (expiry.hasFile() && !unexpired.isEmpty()) {
-            setAside(unexpired, Long.MAX_VALUE);
+        Long unexpired = files.listed.ceiling(expiry.end());
+        if (expiry.hasFile() && unexpired != null && unexpired < oldest) {
+            setAside(unexpired, oldest, Long.MAX_VALUE);
         }
     }
 
@@ -338,13 +341,13 @@ public final class Segments implements StrideSource {
         resets++;
         strideHashes.forgetAll();
         while (!files.listed.isEmpty() && files.listed.first() < oldest) {
-            disk.delete(name(files.listed.pollFirst()));
+            disk.delete(name(files.listed.removeFirst()));
         }
         files.eraseTailCopy();
         noteGivenUp(segment, files.listed.isEmpty() ? oldest : Math.max(oldest, files.listed.last()));
         // The start moves before the older files do, so that a crash leaves no log with holes in it. That takes a note.
         boolean hasRoomForNote = disk.canCreate(2L * disk.blockBytes());
-        setAside(files.listed.tailSet(hasRoomForNote ? segment : 0, true), tailStart);
+        setAside(hasRoomForNote ? segment : 0, Long.MAX_VALUE, tailStart);
         if (!files.listed.isEmpty()) {
             disk.create(SETTING_ASIDE, disk.blockBytes()).close();
             disk.syncFolder();
@@ -381,14 +384,15 @@ public final class Segments implements StrideSource {
     }
 
     private void finishSettingAside(long tailStart) {
-        setAside(files.listed.headSet(oldest, false), tailStart);
+        setAside(0, oldest, tailStart);
         disk.delete(SETTING_ASIDE);
         disk.syncFolder();
     }
 
-    /** Newest first, so that what is left after a crash is a shorter log. */
-    private void setAside(NavigableSet<Long> segments, long tailStart) {
-        for (Long segment; (segment = segments.pollLast()) != null; ) {
+    /** Those that start from that position on, and before that end. Newest first, so that what is left after a crash is a shorter log. */
+    private void setAside(long from, long end, long tailStart) {
+        for (Long segment; (segment = files.listed.floor(end - 1)) != null && segment >= from; ) {
+            files.listed.remove(segment);
             if (files.isOnDisk(segment)) {
                 aside.add(segment, tailStart);
             }

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -93,13 +94,10 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
 
     @Override
-    public List<String> list() {
-        try {
-            return entries(folder).stream()
-                    .filter(entry -> FileKind.of(entry) == FileKind.FILE)
-                    .map(entry -> entry.getFileName().toString())
-                    .sorted()
-                    .toList();
+    public void forEachName(Consumer<String> action) {
+        try (Stream<Path> entries = openEntries(folder)) {
+            entries.filter(entry -> FileKind.of(entry) == FileKind.FILE)
+                    .forEach(entry -> action.accept(entry.getFileName().toString()));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list " + folder, e);
         }
@@ -221,9 +219,16 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
 
     static List<Path> entries(Path folder) throws IOException {
+        try (Stream<Path> entries = openEntries(folder)) {
+            return entries.toList();
+        }
+    }
+
+    @SuppressWarnings("StreamResourceLeak") // The callers close it.
+    private static Stream<Path> openEntries(Path folder) throws IOException {
         while (true) {
-            try (Stream<Path> entries = Files.list(folder)) {
-                return entries.toList();
+            try {
+                return Files.list(folder);
             } catch (FileSystemException e) {
                 if (!Shortage.waitsAfter(e.getReason())) {
                     throw e;

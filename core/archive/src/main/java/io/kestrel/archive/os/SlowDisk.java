@@ -1,10 +1,10 @@
 package io.kestrel.archive.os;
 
 import io.kestrel.archive.Disk;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -31,8 +31,8 @@ public final class SlowDisk implements Disk {
     }
 
     @Override
-    public List<String> list() {
-        return disk.list();
+    public void forEachName(Consumer<String> action) {
+        disk.forEachName(action);
     }
 
     @Override

@@ -42,7 +42,7 @@ public final class StoreRecord {
         this.mayHaveUploaded = saved == MAY_HAVE_UPLOADED
                 || (found == null
                         && !knowsOfIdentities
-                        && disk.list().stream().anyMatch(name -> name.endsWith(".imprints")));
+                        && !disk.list(name -> name.endsWith(".imprints")).isEmpty());
         if (saved >= 0) {
             onSeen(Math.max(saved, StoreIdentity.FIRST_GENERATION));
         }

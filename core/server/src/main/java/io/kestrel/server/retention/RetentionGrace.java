@@ -40,7 +40,7 @@ public final class RetentionGrace {
         this.majority = majority;
         this.record = segments.hintFile(RETENTION);
         this.wantedNs = node.settings().retentionNs();
-        boolean isConfirmed = disk.list().contains(CONFIRMATION);
+        boolean isConfirmed = disk.has(CONFIRMATION);
         if (isConfirmed) {
             disk.delete(CONFIRMATION);
             disk.syncFolder();

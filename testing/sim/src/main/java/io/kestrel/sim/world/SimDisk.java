@@ -3,7 +3,7 @@ package io.kestrel.sim.world;
 import io.kestrel.archive.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -29,12 +29,12 @@ final class SimDisk implements Disk {
     }
 
     @Override
-    public List<String> list() {
+    public void forEachName(Consumer<String> action) {
         begin("list");
         if (drive.failsLists) {
             throw failure("Too many open files");
         }
-        return folder.names();
+        folder.names().forEach(action);
     }
 
     @Override
