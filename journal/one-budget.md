@@ -24,7 +24,8 @@ All but the last two were rejected by reasoning, and not built.
 | Merge a full ledger's points. | A repair would no longer match a datagram. Waiting is simpler, and is the back-pressure that is promised. |
 | Sparse lists in place of the bitmaps of marks. | For 5,000 readers of ten topics they are only about four times smaller, still need a bound, and put pointer chasing into each turn. |
 | Take room back at once when a reader turns out to be slow. | This was the first draft. What was on its way would be dropped and asked for again, which a node takes for a full link. The offer now shrinks at once, and the room stays for 0.5 to 1 s. |
-| Separate bounds for indexes and marks, of 80 and 64 MiB. | It was built, and the relay grew by 227 and 205 MiB, where the check allows 200. About 100 MiB of the second were outside Java's buffers, and seem to be the compiler's. It was also a weaker promise than the 80 MiB that were stated. |
+| Separate bounds for indexes and marks, of 80 and 64 MiB. | It was built, and the relay grew by 227 and 205 MiB, where the check allows 200. It was also a weaker promise than the 80 MiB that were stated. |
+| One bound of 80 MiB, and nothing else. | The relay still grew by 161 to 204 MiB in four runs. `System.trim_native_heap` then freed 73 MiB: on a busy host many compiler threads start, and the C library keeps up to 30 MiB for each. So the launcher now gives a relay three, as it does a node that returns. What that costs a relay's warm-up has not been measured. |
 
 ## What is easy to get wrong
 
@@ -45,6 +46,8 @@ The launcher's heap and collector, on one 32-core host at a load average of abou
 | the nodes, 3,000 readers 80 ms away that pause once | all three out of heap | 45 MiB |
 | a relay 6 ms from the nodes, 20 slow replays | out of heap | runs |
 | a relay with 40 threads, 800 wide ranges | out of heap | 24 MiB |
+| the same 3,000 distant readers, with 0.3.0's client | | 98 MiB |
+| a relay's one thread, 2,000 readers of 8-byte messages, outside the heap; three runs | 1,700 MiB | 138 to 163 MiB, the compiler included |
 | 200 filters of 10,000 topics, processor time for a message | 14 to 19 µs | 4.3 µs, idle time included |
 
 The first column's first and fourth rows were run again here, and its others are the check's.

@@ -11,4 +11,4 @@ lists in no order, so half-way there would be a run for every fourth file.
 
 **Test.** `LongArchiveTest` and `SegmentSetTest`.
 
-**Cost.** None that is known. A start still examines every file, several times. `verify` of a folder, `restore` and `doctor` still list all names, in heaps that are not limited to 528 MiB.
+**Cost.** None that is known. With 2 million files, on a host at a load average of 150, a node started in 174 s with 9 MiB alive. That build examined every file at each listing, and a start now does so once. `verify` of a folder, `restore` and `doctor` still list all names, in heaps that are not limited to 528 MiB.

@@ -17,7 +17,7 @@ enum HeapNeed {
     private final int placeBytes;
     private final long tableBytes;
 
-    HeapNeed(int placeBytes, int clientTableBytes) {
+    HeapNeed(int placeBytes, long clientTableBytes) {
         this.placeBytes = placeBytes;
         this.tableBytes = clientTableBytes + FilterTable.MAX_BYTES;
     }

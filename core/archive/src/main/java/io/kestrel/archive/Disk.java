@@ -40,17 +40,13 @@ public interface Disk {
     /** Offsets and lengths of reads and writes are multiples of this, and so are their places in the buffer. */
     int blockBytes();
 
-    /** Passes the name of each file, in no order. A folder may have millions, so this holds none. The action must not change the folder. */
-    void forEachName(Consumer<String> action);
+    /** Passes the name of each file that is wanted, in no order. A folder may have millions, so this holds none. The action must not change the folder. */
+    void forEachName(Predicate<String> isWanted, Consumer<String> action);
 
     /** In order. */
     default List<String> list(Predicate<String> isWanted) {
         List<String> names = new ArrayList<>();
-        forEachName(name -> {
-            if (isWanted.test(name)) {
-                names.add(name);
-            }
-        });
+        forEachName(isWanted, names::add);
         names.sort(null);
         return names;
     }

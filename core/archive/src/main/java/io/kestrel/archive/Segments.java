@@ -8,6 +8,7 @@ import io.kestrel.log.Memory;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -72,7 +73,7 @@ public final class Segments implements StrideSource {
         this.io = new StrideIo(disk, files, geometry, counters);
         this.forgeries = new SegmentForgeries(this);
         Set<String> notes = new HashSet<>();
-        disk.forEachName(name -> {
+        Consumer<String> onListed = name -> {
             if (name.equals(EARLIER) || name.equals(SETTING_ASIDE)) {
                 notes.add(name);
             }
@@ -82,7 +83,8 @@ public final class Segments implements StrideSource {
             if (position >= 0 && position == geometry.segmentStart(position)) {
                 files.listed.add(position);
             }
-        });
+        };
+        disk.forEachName(_ -> true, onListed);
         Long start = startFile.readAndRepair();
         this.startWasRecorded = start != null;
         this.oldest = start != null ? start : files.listed.isEmpty() ? 0 : files.listed.first();

@@ -11,6 +11,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,7 +46,8 @@ class LongArchiveTest {
             if (method.getName().equals("forEachName")) {
                 LongStream.range(0, FILES)
                         .mapToObj(file -> Segments.name((1000 + file * 7919 % FILES) * SEGMENT))
-                        .forEach((Consumer<String>) arguments[0]);
+                        .filter((Predicate<String>) arguments[0])
+                        .forEach((Consumer<String>) arguments[1]);
             }
             return method.invoke(disk, arguments);
         };

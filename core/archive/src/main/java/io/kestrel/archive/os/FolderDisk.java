@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -94,10 +95,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
 
     @Override
-    public void forEachName(Consumer<String> action) {
+    public void forEachName(Predicate<String> isWanted, Consumer<String> action) {
         try (Stream<Path> entries = openEntries(folder)) {
-            entries.filter(entry -> FileKind.of(entry) == FileKind.FILE)
-                    .forEach(entry -> action.accept(entry.getFileName().toString()));
+            entries.map(entry -> entry.getFileName().toString())
+                    .filter(isWanted.and(this::has))
+                    .forEach(action);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list " + folder, e);
         }

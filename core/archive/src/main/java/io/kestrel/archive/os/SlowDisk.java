@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -31,8 +32,8 @@ public final class SlowDisk implements Disk {
     }
 
     @Override
-    public void forEachName(Consumer<String> action) {
-        disk.forEachName(action);
+    public void forEachName(Predicate<String> isWanted, Consumer<String> action) {
+        disk.forEachName(isWanted, action);
     }
 
     @Override

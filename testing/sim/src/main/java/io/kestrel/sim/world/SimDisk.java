@@ -4,6 +4,7 @@ import io.kestrel.archive.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -29,12 +30,12 @@ final class SimDisk implements Disk {
     }
 
     @Override
-    public void forEachName(Consumer<String> action) {
+    public void forEachName(Predicate<String> isWanted, Consumer<String> action) {
         begin("list");
         if (drive.failsLists) {
             throw failure("Too many open files");
         }
-        folder.names().forEach(action);
+        folder.names().stream().filter(isWanted).forEach(action);
     }
 
     @Override
