@@ -129,7 +129,7 @@ final class SegmentFiles {
             boolean needsFile = !disk.canCreate(blankTail.capacity()) && !disk.has(TailCopy.FILE);
             if (needsFile && hasExpiredFile() && !isKeptForSeals(listed.first())) {
                 repurpose(listed.first(), TailCopy.FILE, blankTail);
-            } else if (needsFile && listed.ceiling(logEnd + 1) != null && isOnDisk(listed.last())) {
+            } else if (needsFile && !listed.isEmpty() && listed.last() > logEnd && isOnDisk(listed.last())) {
                 repurpose(listed.last(), TailCopy.FILE, blankTail);
             }
             Disk.File file = disk.open(TailCopy.FILE);
