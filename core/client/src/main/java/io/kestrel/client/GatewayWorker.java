@@ -5,8 +5,8 @@ import io.kestrel.log.os.LentMemory;
 import io.kestrel.transport.AbstractWorker;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -53,10 +53,10 @@ final class GatewayWorker extends AbstractWorker {
     private final Queue<PendingMessage> arriving = new ConcurrentLinkedQueue<>();
     /** The gateways that have a backlog, and some whose backlog has just gone. */
     private final Set<GatewayState> backlogged = new LinkedHashSet<>();
-    /** Until their outcomes, in the order of their deadlines: those that were sent at once, and those that were not. */
-    private final Queue<PendingMessage> prompt = new ArrayDeque<>();
+    /** The messages that were sent at once, and those that were not. */
+    private final DeadlineQueue prompt = new DeadlineQueue();
 
-    private final Queue<PendingMessage> delayed = new ArrayDeque<>();
+    private final DeadlineQueue delayed = new DeadlineQueue();
 
     /** When the outbox last moved, or was empty. */
     private long movedNs;
@@ -192,8 +192,11 @@ final class GatewayWorker extends AbstractWorker {
     void end(String reason) {
         if (handOver.ended == null) {
             handOver.ended = reason;
-            prompt.forEach(this::abandon);
-            delayed.forEach(this::abandon);
+            for (DeadlineQueue queue : List.of(prompt, delayed)) {
+                while (queue.oldest() != null) {
+                    abandon(queue.oldest());
+                }
+            }
             for (PendingMessage pendingMessage; (pendingMessage = arriving.poll()) != null; ) {
                 abandon(pendingMessage);
             }
@@ -266,20 +269,14 @@ final class GatewayWorker extends AbstractWorker {
         pendingMessage.releaseCaller();
     }
 
-    private long timeLeftNs(Queue<PendingMessage> pendingMessages, long nowNs) {
-        return pendingMessages.isEmpty() ? Long.MAX_VALUE : pendingMessages.peek().calledNs + timeoutNs - nowNs;
+    private long timeLeftNs(DeadlineQueue queue, long nowNs) {
+        return queue.oldest() == null ? Long.MAX_VALUE : queue.oldest().calledNs + timeoutNs - nowNs;
     }
 
-    private int expire(Queue<PendingMessage> pendingMessages, long nowNs) {
+    private int expire(DeadlineQueue queue, long nowNs) {
         int expired = 0;
-        while (!pendingMessages.isEmpty()
-                && (pendingMessages.peek().isSettled() || timeLeftNs(pendingMessages, nowNs) <= 0)) {
-            PendingMessage pendingMessage = pendingMessages.peek();
-            if (!pendingMessage.isSettled()) {
-                timeOut(pendingMessage);
-                expired++;
-            }
-            pendingMessages.remove();
+        for (; timeLeftNs(queue, nowNs) <= 0; expired++) {
+            timeOut(queue.oldest());
         }
         return expired;
     }

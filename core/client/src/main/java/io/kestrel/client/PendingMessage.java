@@ -3,7 +3,7 @@ package io.kestrel.client;
 import java.util.concurrent.CompletableFuture;
 
 /** A message on its way from a {@link Gateway}'s caller to its outcome. */
-final class PendingMessage {
+final class PendingMessage extends DeadlineQueue.Link {
     private static final int OVERHEAD_BYTES = 64;
 
     final GatewayState gatewayState;
@@ -49,6 +49,7 @@ final class PendingMessage {
 
     void settle(Outcome result) {
         bytes = null;
+        leaveQueue();
         outcome.complete(result);
     }
 
