@@ -100,7 +100,7 @@ record MessageSettler(Outbox outbox, Ring ring, Credit credit, LateAnswers lateA
         }
         return switch (kind) {
             case LOOKING_UP -> onNotRuled(window, seq, flags, value, nowNs);
-            case EXPIRED, MISSING, CONFLICT -> onNumberTaken(publisher, seq, kind, nowNs);
+            case EXPIRED, MISSING, CONFLICT -> onNumberTaken(publisher, seq, flags, kind, nowNs);
             case GAP, FULL ->
                 publisher.state() == Publisher.State.LOST
                         ? Failure.INTERRUPTED
@@ -126,7 +126,7 @@ record MessageSettler(Outbox outbox, Ring ring, Credit credit, LateAnswers lateA
         if ((flags & Outbox.SKIPPED) == 0) {
             // To a publisher that has ended, later numbers may be a successor's.
             window.onLeaderHas(window.hasEnded() ? seq : lastSeq);
-            window.onNotCompared(true, nowNs);
+            window.onNotCompared(flags, true, nowNs);
         }
         if (window.isConfirmed(seq)) {
             return Failure.NOT_COMPARED;
@@ -137,10 +137,10 @@ record MessageSettler(Outbox outbox, Ring ring, Credit credit, LateAnswers lateA
         return window.twin ? window.whyStuck(nowNs) : Failure.UNSETTLED;
     }
 
-    private static Failure onNumberTaken(Publisher publisher, long seq, Answer kind, long nowNs) {
+    private static Failure onNumberTaken(Publisher publisher, long seq, int flags, Answer kind, long nowNs) {
         publisher.window.onReached(seq);
         if (kind == Answer.MISSING) {
-            publisher.window.onNotCompared(false, nowNs);
+            publisher.window.onNotCompared(flags, false, nowNs);
             return Failure.MISSING;
         }
         if (kind == Answer.CONFLICT && publisher.window.twin) {

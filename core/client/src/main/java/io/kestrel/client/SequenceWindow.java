@@ -19,6 +19,8 @@ import org.agrona.DirectBuffer;
  *   <li>Under a free number, it is resent to be appended, before any later message. So a message that was reported as
  *       unknown loses neither its number nor its place.
  *   <li>Under a number in the stream, it is resent to be compared, if it is a twin's or somebody awaits its outcome.
+ *   <li>Once the publisher has ended, it is resent to be compared if somebody awaits it, whatever its number. A successor
+ *       may have taken any number by then, so only the leader can say that one is free.
  * </ul>
  *
  * <p>No message of a twin may be appended while a lower one is uncompared, so none passes a kept one. Once a leader has
@@ -238,7 +240,7 @@ final class SequenceWindow {
         if (first == null || isDraining) {
             return null;
         }
-        if (isInStream(first.seq) && (twin || comparisons.allows(nowNs))) {
+        if (isOnlyCompared(first) && (twin || comparisons.allows(nowNs))) {
             return comparisons.allows(nowNs) ? first : null;
         }
         MessageCopy next = twin ? first : kept.at(offered + 1);
@@ -251,7 +253,7 @@ final class SequenceWindow {
     }
 
     int flagsToResend(MessageCopy copy) {
-        return Outbox.RESENT | (isInStream(copy.seq) ? Outbox.REPEAT : flagsIfAhead(copy.seq));
+        return Outbox.RESENT | (isOnlyCompared(copy) ? Outbox.REPEAT : flagsIfAhead(copy.seq));
     }
 
     /** Whether a resend would be the only one on its way. That one needs no credit. */
@@ -314,10 +316,18 @@ final class SequenceWindow {
         gapProbeDueNs = nowNs + PAUSE_NS;
     }
 
-    /** The leader lacks a retry's first copy, at least for now. Exponential backoff, as a cold tier may be down. */
-    void onNotCompared(boolean isLookingUp, long nowNs) {
+    /**
+     * The leader lacks a retry's first copy, at least for now. Exponential backoff, as a cold tier may be down. While messages are
+     * kept, only the answer to a resend may put the next resend off, or a steady flow of new retries would do so for ever.
+     *
+     * @param flags those of the request that was answered
+     */
+    void onNotCompared(int flags, boolean isLookingUp, long nowNs) {
         isDraining |= twin;
-        stalledSinceNs = Math.min(stalledSinceNs, nowNs);
+        if (keepsAny() && (flags & Outbox.RESENT) == 0) {
+            return;
+        }
+        stalledSinceNs = keepsAny() ? Math.min(stalledSinceNs, nowNs) : nowNs;
         long pauseNs = Math.clamp((nowNs - stalledSinceNs) / BACKOFF_DIVISOR, MIN_PAUSE_NS, PAUSE_NS);
         comparisons.startOverAt(nowNs + (isLookingUp ? pauseNs : PAUSE_NS));
     }
@@ -368,6 +378,10 @@ final class SequenceWindow {
         return seq > offered && seq <= lastAhead && (!twin || seq >= firstAhead || isAhead(seq));
     }
 
+    private boolean isOnlyCompared(MessageCopy copy) {
+        return end != null || isInStream(copy.seq);
+    }
+
     private int flagsIfAhead(long seq) {
         return !isAhead(seq) ? 0 : Outbox.AHEAD | (seq > nextSeq() ? Outbox.BEYOND_RESENDS : 0);
     }
@@ -393,7 +407,7 @@ final class SequenceWindow {
             return Failure.NOT_COMPARED;
         }
         if (end != null) {
-            return comparesAfterEnd && isInStream(copy.seq) && copy.isAwaited() ? null : end;
+            return comparesAfterEnd && copy.isAwaited() ? null : end;
         }
         return !twin && isInStream(copy.seq) && !copy.isAwaited() ? Failure.NOT_COMPARED : null;
     }

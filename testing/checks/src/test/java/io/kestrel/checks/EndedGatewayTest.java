@@ -9,6 +9,7 @@ import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.client.Publisher;
 import io.kestrel.sim.world.Machine;
 import java.lang.ref.WeakReference;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,25 @@ class EndedGatewayTest {
         assertThat(desk.publish(gateway, 1, "order"))
                 .isInstanceOf(Outcome.Sequenced.class)
                 .isEqualTo(inStream);
+    }
+
+    @Test
+    void firstRetryOfAMessageThatTimedOutBeforeTheFenceIsAnsweredFromTheLog() {
+        desk.cutOff();
+        for (String text : List.of("same", "mine", "free")) {
+            assertThat(desk.publish(gateway, text)).isInstanceOf(Outcome.Unknown.class);
+        }
+        Caller successor = standby.awaitOpen(standby.client.gateway(1));
+        desk.mend();
+        rig.await("it has ended", () -> gateway.endedBy().isPresent());
+        rig.world.runFor(SECOND);
+        Outcome.Sequenced same = (Outcome.Sequenced) standby.publish(successor, "same");
+        standby.publish(successor, "other");
+
+        assertThat(desk.publish(gateway, 1, "same")).isEqualTo(new Outcome.Sequenced(1, same.position(), true));
+        assertThat(desk.publish(gateway, 2, "mine")).isEqualTo(new Outcome.Refused(2, FENCED));
+        assertThat(desk.publish(gateway, 3, "free")).isEqualTo(new Outcome.Unknown(3, FENCED));
+        assertThat(standby.publish(successor, "three").seq()).isEqualTo(3);
     }
 
     @Test

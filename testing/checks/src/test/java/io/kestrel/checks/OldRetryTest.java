@@ -11,6 +11,7 @@ import io.kestrel.log.Counter;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -67,6 +68,41 @@ class OldRetryTest {
         assertThat(desk.awaitLast(retrying)).isInstanceOf(Outcome.Sequenced.class);
         assertThat(retrying.outcomes.getFirst())
                 .isCompletedWithValue(new Outcome.Sequenced(1, sender.positions.get(1L), true));
+    }
+
+    @Test
+    void messagesThatAreSettledBehindAWaitingRetryAreFreedAtOnce() {
+        Desk desk = new Desk(rig, 5 * World.SECOND);
+        Caller retrying = desk.awaitOpen(desk.client.gateway(1));
+        Caller neighbour = desk.awaitOpen(desk.client.gateway(2));
+        holdArchiveReaders(3600 * World.SECOND);
+        retrying.publish(1, new byte[Sender.PAYLOAD_BYTES]);
+        WeakReference<Outcome> settled = new WeakReference<>(desk.publish(neighbour, "order"));
+        desk.publish(neighbour, "next");
+        neighbour.outcomes.clear();
+
+        System.gc();
+
+        assertThat(retrying.outcomes).noneMatch(CompletableFuture::isDone);
+        assertThat(settled.get()).isNull();
+        assertThat(desk.awaitLast(retrying)).isInstanceOf(Outcome.Unknown.class);
+    }
+
+    @Test
+    void steadyFlowOfRetriesDoesNotPutOffTheResendOfOneThatWasSlowToLookUp() {
+        sender.publish(10 * MESSAGES);
+        Desk desk = new Desk(rig, 5 * World.SECOND);
+        Caller gateway = desk.awaitOpen(desk.client.gateway(1));
+        holdArchiveReaders(2 * World.SECOND);
+
+        // The flow goes on for longer than the timeout, and each of its retries needs a look-up of its own.
+        for (int i = 0; i < 300; i++) {
+            gateway.publish(1 + 10 * i, new byte[Sender.PAYLOAD_BYTES]);
+            rig.world.runFor(30 * World.MS);
+        }
+        desk.awaitLast(gateway);
+
+        assertThat(gateway.count(Outcome.Sequenced.class)).isEqualTo(300);
     }
 
     @Test
