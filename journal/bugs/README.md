@@ -593,3 +593,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-1045: no key could be revoked while gateways had every place](access-1045-a-full-cluster-could-not-revoke.md)
 - [hang-1062: a relay's own subscribers kept it out of the nodes](hang-1062-a-restarted-relay-found-no-place.md)
 - [crash-1055: a node with 1.6 million segment files could not start](crash-1055-a-long-archive-filled-the-heap.md)
+- [crash-1053: one old retry that waited made a busy client run out of heap](crash-1053-one-retry-filled-the-heap.md)
+- [wrong-1016: a fenced gateway's first retry was unknown, though the stream had the number](wrong-1016-an-ended-gateways-retry-was-unknown.md)
+- [hang-1070: after one slow look-up, a gateway's old retries all timed out](hang-1070-old-retries-never-recovered.md)
+- [wrong-1023: on a full cluster, requests for the time used up the room for departures](wrong-1023-time-requests-used-up-the-reserve.md)

@@ -54,6 +54,26 @@ class StreamEventsTest {
     }
 
     @Test
+    void requestsForTheTimeLeaveAFullClusterRoomToReportADeadGateway() {
+        Sender dead = new Sender(rig, host, 1).awaitOpen();
+        Sender asker = new Sender(rig, rig.outside, 2).awaitOpen();
+        rig.await("both are reported", () -> events.size() == 2);
+        long offsetNs = events.getLast().timeNs() - rig.world.nowNs();
+        rig.drives.forEach(drive -> drive.fill(0));
+        rig.world.runFor(SECOND);
+        for (int i = 0; i < 3000; i++) {
+            long wantedNs = rig.world.nowNs() + offsetNs + MS;
+            asker.program.execute(() -> asker.publisher.requestTime(wantedNs));
+            rig.world.runFor(2 * MS);
+        }
+
+        dead.program.kill();
+        rig.world.runFor(4 * SECOND);
+
+        assertThat(kinds()).contains(Kind.TIME).endsWith(Kind.SILENT);
+    }
+
+    @Test
     void silentGatewayThatReturnsAndClosesIsReportedAsClosed() {
         Sender gateway = new Sender(rig, host, 1).awaitOpen();
         gateway.program.pause();

@@ -171,7 +171,7 @@ public final class EventWriter {
         reports.hasEarlierTime = false;
         if (nowNs >= timeAllowedNs && reports.earliestWantedTimeNs() <= stampNs()) {
             timeAllowedNs = nowNs + MIN_TIME_GAP_NS;
-            if (sequencer.hasRoomForEvent()) {
+            if (sequencer.hasRoomForTimeEvent()) {
                 sequencer.appender().claim(Frame.TIME_EVENT, 0, 0, 0);
                 sequencer.flushRecords();
                 reports.onTimeWritten(chain.timeNs());

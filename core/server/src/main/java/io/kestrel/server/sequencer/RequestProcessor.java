@@ -248,6 +248,11 @@ public final class RequestProcessor {
         return appender.position() - fenceReserveBytes < roomEnd;
     }
 
+    /** Nothing bounds how many time events are asked for, so they leave half of the reserve to fences and departures. */
+    boolean hasRoomForTime() {
+        return appender.position() - fenceReserveBytes / 2 < roomEnd;
+    }
+
     private Answer retry(ClientRecord client, int id, long seq, long keyId, int session, Ring in, long at) {
         DirectBuffer first = terms;
         value = client.positionOf(seq);

@@ -190,6 +190,10 @@ public final class Sequencer implements IngressScheduler.Sink {
                 && requestProcessor.hasRoomForRecord();
     }
 
+    boolean hasRoomForTimeEvent() {
+        return hasRoomForEvent() && requestProcessor.hasRoomForTime();
+    }
+
     /** For records that no request causes. The caller then calls {@link #flushRecords}. */
     Appender appender() {
         return appender;
