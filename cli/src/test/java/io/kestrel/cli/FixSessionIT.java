@@ -277,7 +277,7 @@ class FixSessionIT extends FixVenue {
         RawFixConnection today = connect().send(RESET, order(2, "a1"));
         today.await("11=a1 150=0");
         today.await("35=5");
-        today.send(order(3, "late")).awaitEnd();
+        today.send(order(3, "late")).awaitHangUp();
 
         RawFixConnection tomorrow = connect().send(logon(1), order(2, "a2"));
         tomorrow.await("11=a2 150=0");
@@ -293,7 +293,7 @@ class FixSessionIT extends FixVenue {
 
         connect()
                 .send(logon(1).replace(" 98=", " 43=Y 122=20270101-00:00:00 98="))
-                .awaitEnd();
+                .awaitHangUp();
 
         assertThat(connect().send(logon(3)).await("35=A")).contains("108=30");
     }

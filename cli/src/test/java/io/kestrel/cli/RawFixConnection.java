@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -75,6 +76,13 @@ final class RawFixConnection implements AutoCloseable {
         while (readNext()) {}
         close();
         return this;
+    }
+
+    /** As {@link #awaitEnd}, but it fails if the wait merely times out. */
+    void awaitHangUp() {
+        if (awaitEnd().input.ioException() instanceof SocketTimeoutException) {
+            throw new AssertionError("The gateway kept the connection open, after " + received);
+        }
     }
 
     /** The messages with those fields among all that have been read. */
