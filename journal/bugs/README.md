@@ -597,3 +597,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-1016: a fenced gateway's first retry was unknown, though the stream had the number](wrong-1016-an-ended-gateways-retry-was-unknown.md)
 - [hang-1070: after one slow look-up, a gateway's old retries all timed out](hang-1070-old-retries-never-recovered.md)
 - [wrong-1023: on a full cluster, requests for the time used up the room for departures](wrong-1023-time-requests-used-up-the-reserve.md)
+- [crash-1052: with a small `mtu`, no node could be restarted](crash-1052-a-small-mtu-left-out-the-version.md)
+- [hang-1310: `status` called a follower healthy while its disk hung](hang-1310-status-passed-a-follower-whose-disk-hung.md)

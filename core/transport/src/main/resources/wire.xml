@@ -464,6 +464,7 @@
     <field name="isWriteLimited" id="33" type="int8" sinceVersion="9" description="With the next two, the key's WriteLimit"/>
     <field name="firstWriteTopic" id="34" type="int64" sinceVersion="9"/>
     <field name="lastWriteTopic" id="35" type="int64" sinceVersion="9"/>
+    <field name="firstCounter" id="36" type="int16" sinceVersion="10" description="The counter with which the answer is to begin"/>
   </sbe:message>
   <sbe:message name="State" id="41" description="Followed by the counters">
     <field name="nonce" id="1" type="int64"/>
@@ -484,6 +485,8 @@
     <field name="stampedEnd" id="30" type="int64"/>
     <field name="streamId" id="31" type="int64"/>
         <field name="lagMs" id="70" type="narrowPerNode" description="From a leader: how far each member trails its commits"/>
+    <field name="firstCounter" id="71" type="int16" sinceVersion="10"/>
+    <field name="counterCount" id="72" type="int16" sinceVersion="10" description="How many counters the node has in all"/>
   </sbe:message>
 
   <!-- With a node's notary, without a session. The Query is padded to the size of its answer. -->

@@ -3,6 +3,8 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.status.NodeState;
+import io.kestrel.log.ClusterVersion;
+import io.kestrel.log.Counter;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,20 @@ class OrderlyStopIT {
                 Run node = cluster.node(id);
                 assertThat(node.terminate().succeeds().stderr()).doesNotContain("is needed for a majority");
             }
+        }
+    }
+
+    @Test
+    void nodeRestartsAndTellsEveryCounterAtTheLeastMtu() {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "mtu=576")) {
+            int follower = (cluster.leader() + 1) % 3;
+            cluster.node(follower).terminate().succeeds();
+
+            cluster.start(follower);
+
+            NodeState state = stateOf(cluster, follower, it -> it.isReady(cluster.cluster.settings()));
+            assertThat(state.counters()).containsOnlyKeys(Counter.values()).containsEntry(Counter.NODE_VERSION, (long)
+                    ClusterVersion.NEWEST);
         }
     }
 

@@ -76,6 +76,11 @@ public final class Operator {
                     .map(first -> first.getValue().describeMismatch("Node " + first.getKey()) + ".");
         }
 
+        /** By the leader's word, whether that member has lacked something committed for over a second, as when its disk hangs. */
+        public boolean isStalled(int id) {
+            return lags.getOrDefault(id, Duration.ZERO).compareTo(Duration.ofSeconds(1)) > 0;
+        }
+
         /** There is a leader, and every voter is in good standing. */
         public boolean isHealthy() {
             return leader.isPresent()

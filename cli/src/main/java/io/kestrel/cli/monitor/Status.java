@@ -210,13 +210,20 @@ record Status(Cluster cluster, Operator.Answers answers, History lastLoss) {
                 case COPIED -> "its folder is a copy, not yet shown to be current";
                 case RESTORED -> "waits for --accept-loss";
                 case FORMATTED, INTACT ->
-                    state.role() == NodeState.Role.RECOVERING ? "not yet shown to be current" : "";
+                    state.role() == NodeState.Role.RECOVERING ? "not yet shown to be current" : stall(state.node());
             };
         }
         String left = state.catchUpNs() == 0
                 ? ", not gaining so far"
                 : ", about " + Math.ceilDiv(state.catchUpNs(), TimeUnit.SECONDS.toNanos(1)) + "s left";
         return String.format(Locale.ROOT, "catching up: %.1f MB behind%s", state.behindBytes() / 1e6, left);
+    }
+
+    /** A standby's lag is always shown. */
+    private String stall(int id) {
+        return answers.members().isVoter(id) && answers.isStalled(id)
+                ? "has not synced what was committed " + answers.lags().get(id).toSeconds() + "s ago; check its disk"
+                : "";
     }
 
     private Advice advice() {

@@ -42,7 +42,8 @@ final class OrderlyStop {
         }
         Operator operator = new Operator(node.cluster(), nodeKey.asClient());
         Deadline deadline = new Deadline(CATCH_UP_PATIENCE);
-        Predicate<Operator.Answers> mayLeave = answers -> othersCarryOn(answers, id, levelFrom(node));
+        Predicate<Operator.Answers> mayLeave =
+                answers -> answers.leader().isPresent() && othersCarryOn(answers, id, levelFrom(node));
         for (boolean hasSaid = false;
                 isNeeded(operator.survey(mayLeave, SURVEY_PATIENCE), id, levelFrom(node));
                 hasSaid = true) {
@@ -96,12 +97,14 @@ final class OrderlyStop {
         return node.state().commit() - node.cluster().settings().segmentBytes() / 2;
     }
 
-    /** Whether the others are a majority in good standing that has the log up to that position. */
+    /** Whether the others are a majority in good standing that has the log up to that position, and still syncs. */
     private static boolean othersCarryOn(Operator.Answers answers, int id, long position) {
         return isMajority(
                 answers,
-                state ->
-                        state.node() != id && state.role() != NodeState.Role.RECOVERING && state.durable() >= position);
+                state -> state.node() != id
+                        && state.role() != NodeState.Role.RECOVERING
+                        && state.durable() >= position
+                        && !answers.isStalled(state.node()));
     }
 
     private static boolean isMajority(Operator.Answers answers, Predicate<NodeState> counts) {

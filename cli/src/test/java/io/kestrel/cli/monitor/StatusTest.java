@@ -43,6 +43,20 @@ class StatusTest {
     }
 
     @Test
+    void voterThatHasLongLackedSomethingCommittedHasARemark() {
+        NodeState leader = differing(List.of(), List.of(), List.of());
+        Operator.Answers answers = new Operator.Answers(
+                List.of(Optional.of(leader), Optional.empty(), Optional.empty()),
+                Optional.of(leader),
+                new TreeMap<>(),
+                MemberList.ofFounders(3),
+                Map.of(0, Duration.ofSeconds(10)),
+                false);
+
+        assertThat(new Status(CLUSTER, answers, History.ORIGINAL).text()).contains("committed 10s ago");
+    }
+
+    @Test
     void aLeaderThatNoMajorityConfirmsIsNotTheClusters() {
         Status status = status(null, state(0, NodeState.Role.LEADER, 2, 500, 0, 0), null, null);
 

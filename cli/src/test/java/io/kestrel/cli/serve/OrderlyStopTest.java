@@ -9,9 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.cluster.Operator;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.DiskState;
+import io.kestrel.log.MemberList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +41,20 @@ class OrderlyStopTest {
         assertThat(isAwaited(LEADER, FOLLOWER, null)).isFalse();
         assertThat(isAwaited(RECOVERING, LEADER, FOLLOWER)).isFalse();
         assertThat(isAwaited(CANDIDATE, RECOVERING, RECOVERING)).isFalse();
+    }
+
+    @Test
+    void nodeStaysForOneWhoseDiskHangsThoughItLacksLittle() {
+        NodeState leader = state(1, LEADER);
+        Operator.Answers answers = new Operator.Answers(
+                List.of(Optional.of(state(0, FOLLOWER)), Optional.of(leader), Optional.of(state(2, FOLLOWER))),
+                Optional.of(leader),
+                new TreeMap<>(),
+                MemberList.ofFounders(3),
+                Map.of(2, Duration.ofSeconds(10)),
+                false);
+
+        assertThat(OrderlyStop.isNeeded(answers, 0, END)).isTrue();
     }
 
     /** A null role stands for a node that is down. */

@@ -38,6 +38,9 @@ public final class StatusClient extends ToolClient {
     private final MemberDirectory directory;
     private final StateDecoder decoder = new StateDecoder();
     private final Map<Integer, NodeState> states = new TreeMap<>();
+    /** By node, the counters so far of a state that takes several answers. */
+    private final Map<Integer, Map<Counter, Long>> partCounters = new TreeMap<>();
+
     private final Map<Integer, VersionProbe> probes = new TreeMap<>();
 
     private final int[] lagsMs = new int[MemberList.SLOTS];
@@ -58,6 +61,10 @@ public final class StatusClient extends ToolClient {
 
     @Override
     void askAll(long nowNs) {
+        cluster().ids().forEach(node -> ask(node, nowNs));
+    }
+
+    private void ask(int node, long nowNs) {
         Grant grant = key.grant();
         wire.begin(new InquiryEncoder())
                 .clusterId(key.clusterId())
@@ -73,12 +80,13 @@ public final class StatusClient extends ToolClient {
                 .firstWriteTopic(grant.writeLimit().firstTopic())
                 .lastWriteTopic(grant.writeLimit().lastTopic())
                 .firstClient(grant.firstClient())
-                .lastClient(grant.lastClient());
+                .lastClient(grant.lastClient())
+                .firstCounter((short) countersOf(node).size());
         int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES + SPARE_BYTES;
         int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());
         wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
-        cluster().ids().forEach(node -> wire.send(socket, cluster().peerAddress(node), sharedKey));
-        cluster().ids().forEach(node -> probe(node).onRequest(wire, nowNs));
+        wire.send(socket, cluster().peerAddress(node), sharedKey);
+        probe(node).onRequest(wire, nowNs);
     }
 
     /** From the next poll on, also asks for the {@link #stampedEnd} of that time, in nanoseconds since 1970. */
@@ -116,6 +124,23 @@ public final class StatusClient extends ToolClient {
         return Duration.ofMillis(lagsMs[MemberList.slotOf(node)]);
     }
 
+    private Map<Counter, Long> countersOf(int node) {
+        return partCounters.computeIfAbsent(node, _ -> new EnumMap<>(Counter.class));
+    }
+
+    /** Returns whether no more will come. A node of 0.3.0 sends only the first that fit, and the rest then stay unknown. */
+    private boolean readCounters(Map<Counter, Long> counters) {
+        Counter[] all = Counter.values();
+        int next = Math.max(0, decoder.firstCounter());
+        if (next > counters.size()) {
+            return false;
+        }
+        for (; next < all.length && wire.restBytes() >= Long.BYTES; wire.skip(Long.BYTES)) {
+            counters.put(all[next++], wire.in().getLong(wire.restOffset()));
+        }
+        return next >= Math.min(all.length, decoder.counterCount());
+    }
+
     private VersionProbe probe(int node) {
         return probes.computeIfAbsent(
                 node, _ -> new VersionProbe(cluster().laneAddress(node, 0), nonce + node, socket));
@@ -149,12 +174,9 @@ public final class StatusClient extends ToolClient {
         if (!knownRole || !cluster().memberList().contains(decoder.node())) {
             return;
         }
-        Map<Counter, Long> counters = new EnumMap<>(Counter.class);
-        for (Counter counter : Counter.values()) {
-            if (wire.restBytes() >= Long.BYTES) {
-                counters.put(counter, wire.in().getLong(wire.restOffset()));
-                wire.skip(Long.BYTES);
-            }
+        probe(decoder.node()).onUnderstood();
+        if (!readCounters(countersOf(decoder.node()))) {
+            return;
         }
         NodeState state = new NodeState(
                 decoder.node(),
@@ -172,9 +194,8 @@ public final class StatusClient extends ToolClient {
                 decoder.streamId(),
                 decoder.history(),
                 NodeState.differences(MemberList.SLOTS, decoder::differences),
-                counters);
+                partCounters.remove(decoder.node()));
         states.put(state.node(), state);
-        probe(state.node()).onUnderstood();
         stampedEnd = Math.max(stampedEnd, decoder.stampedEnd());
         if (state.confirmed() && (confirmed == null || state.epoch() >= confirmed.epoch())) {
             confirmed = state;

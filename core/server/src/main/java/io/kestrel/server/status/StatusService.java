@@ -58,7 +58,14 @@ public final class StatusService {
         long lagNs(int slot, long nowNs);
     }
 
-    private record Waiting(long from, long nonce, SharedKey sharedKey, long sinceNs, int requestBytes, long stampNs) {}
+    private record Waiting(
+            long from,
+            long nonce,
+            SharedKey sharedKey,
+            long sinceNs,
+            int requestBytes,
+            long stampNs,
+            int firstCounter) {}
 
     private final NodeContext node;
     private final PeerChannel peers;
@@ -108,7 +115,13 @@ public final class StatusService {
                 peers.wire.send(peers.socket, from, sharedKey);
             } else if (waiting.size() < MAX_WAITING) {
                 waiting.add(new Waiting(
-                        from, inquiry.nonce(), sharedKey, nowNs, peers.wire.receivedBytes(), inquiry.stampNs()));
+                        from,
+                        inquiry.nonce(),
+                        sharedKey,
+                        nowNs,
+                        peers.wire.receivedBytes(),
+                        inquiry.stampNs(),
+                        Math.max(0, inquiry.firstCounter())));
             }
         });
     }
@@ -216,14 +229,18 @@ public final class StatusService {
                 .disk((byte) state.disk().ordinal())
                 .members(state.members())
                 .streamId(state.streamId())
-                .history(state.history());
+                .history(state.history())
+                .firstCounter((short) asker.firstCounter)
+                .counterCount((short) state.counters().size());
         for (int peer = 0; peer < StateEncoder.differencesLength(); peer++) {
             out.differences(peer, nodeStatus.differences(peer));
             out.lagMs(peer, Math.clamp(TimeUnit.NANOSECONDS.toMillis(lagNs.applyAsLong(peer)), 0, Integer.MAX_VALUE));
         }
-        // An answer is never longer than its inquiry, so the smallest MTU leaves out the last counters.
+        // An answer is never longer than its inquiry, so with a small MTU the asker takes the counters in several
+        // answers.
         int roomBytes = wire.roomInAnswerTo(asker.requestBytes);
         state.counters().values().stream()
+                .skip(asker.firstCounter)
                 .limit(roomBytes / Long.BYTES)
                 .forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
         wire.send(peers.socket, asker.from, asker.sharedKey);
