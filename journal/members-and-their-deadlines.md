@@ -35,7 +35,7 @@ Telling every member that has queued for `behind_after` would be simplest. But 2
 | Leave when the replay's pace says that it will be late | The first second's pace is mostly the compiler's. And if the thread is the limit, eight replays are each eight times slower, so the rule would split without end. |
 | **After 5 s, the overdue go to at most four new replays, up to 16 in all** | Built. They join no other for 5 s, or they would at once wait for the slow one again. Beyond 16 they stay, told, with a replay that does move. |
 
-A replay that has lost its source lets go of all who are in later strides, whatever the count. They may gather again afterwards, or a short outage would leave a crowd on 64 replays.
+A replay that has lost its source lets go of all who are in later strides, whatever the count. They may gather again afterwards, or a short outage would leave a crowd on 64 replays. But nobody waits for that replay again: our first version sent them back as soon as it had a source, to be told once more.
 A reader that takes over told members starts as having no source, so that nobody is told the opposite too soon. In our first draft that made it let go of its members at once, so it must now be `behind_after` old first.
 
 ## Who is slow
@@ -61,7 +61,7 @@ The store and the majority go and come. Each member's entries are compared with 
 
 ## What a delivery costs
 
-The rule was to keep that where it was. The wrapper takes the handler's method as a constant, so the compiler still inlines the handler in the loop. Cells are ns a delivery in the best hundredth of the rounds, in three runs each, by turns.
+`bench/yardsticks/delivery/compare` times it against another build. The rule was to keep it where it was. The wrapper takes the handler's method as a constant, so the compiler still inlines the handler in the loop. Cells are ns a delivery in the best hundredth of the rounds, in three runs each, by turns.
 The host's load was about 200, so the medians varied by half, and say nothing.
 
 | members | 2acda214 | now | now, clearing the interrupt flag as a group's own threads do |

@@ -116,10 +116,13 @@ String measure(String[] args, Phaser ready) throws IOException {
         }
         members.forEach(member -> check(member, members.getFirst(), (long) roundsNs.size() * MESSAGES_PER_ROUND));
         double fanOut = members.stream().mapToDouble(member -> member.count).sum() / roundsNs.size() / MESSAGES_PER_ROUND;
-        double messageNs = roundsNs.stream().sorted().toList().get(roundsNs.size() / 2);
+        Collections.sort(roundsNs);
+        double messageNs = roundsNs.get(roundsNs.size() / 2);
+        // A busy host slows most rounds down, but seldom all.
+        double bestNs = roundsNs.get(roundsNs.size() / 100);
         return String.format(
-                "%s, %s members, %s to a batch: %.1f ns a message, %.2f ns a delivery, %.5f cores a member at 2M a second",
-                args[0], args[1], args[2], messageNs, messageNs / fanOut, messageNs * 2e-3 / members.size());
+                "%s, %s members, %s to a batch: %.1f ns a message, %.2f ns a delivery (%.2f in the best hundredth), %.5f cores a member at 2M a second",
+                args[0], args[1], args[2], messageNs, messageNs / fanOut, bestNs / fanOut, messageNs * 2e-3 / members.size());
     } finally {
         Files.deleteIfExists(Hosts.sharedMemoryFolder(cluster));
     }

@@ -56,10 +56,9 @@ final class GroupReader implements Subscriber.Handler {
 
     /** For so long a late member may be made to wait for an earlier one. After that it only goes forward, so that no arrivals can starve it. */
     private static final long GATHERING_NS = TimeUnit.SECONDS.toNanos(2);
-    /** Narrowing a filter only saves bytes, and takes a second session for a while. */
-    private static final long NARROWING_GAP_NS = TimeUnit.SECONDS.toNanos(5);
 
     final Subscriber subscriber;
+    final SharedFilter filter;
     final long startedNs;
     /** As {@link GroupMember#turnsGivenUp}, of the members with which it started. */
     final int turnsGivenUp;
@@ -68,6 +67,9 @@ final class GroupReader implements Subscriber.Handler {
     /** Its members have waited for a replay in vain, so until then it joins none. */
     long aloneUntilNs = Long.MIN_VALUE;
 
+    /** It has lost its source while members waited for it, and may well do so again. */
+    boolean hasKeptOthersWaiting;
+
     boolean isAside;
 
     private final SliceEnded sliceEnded = new SliceEnded();
@@ -75,6 +77,7 @@ final class GroupReader implements Subscriber.Handler {
     private final Turns turns;
     private final NanoClock tick;
     private final SlowMemberDetector slowMembers;
+    private final MemberNotices notices;
 
     private final Block block = new Block();
     /** Blocks are judged by their oldest messages, which the subscriber's own tracker has passed. */
@@ -94,11 +97,6 @@ final class GroupReader implements Subscriber.Handler {
 
     /** The members that take messages have been given all before this position. */
     private long passed = MemberPlace.UNPLACED;
-
-    /** Its source may be sending more than its present members want. */
-    private boolean mayBeTooWide;
-
-    private long narrowingDueNs = Long.MIN_VALUE;
 
     /** Whether it has ever had a member that needs these one by one. */
     private boolean wantsMessages;
@@ -124,8 +122,9 @@ final class GroupReader implements Subscriber.Handler {
         this.isAside = members.getFirst().isAside;
         this.slowMembers = new SlowMemberDetector(subscriber, context.cluster);
         this.blockBacklog = subscriber.cursor.backlog.downstream();
+        this.filter = new SharedFilter(subscriber.sources, context.readable, members);
+        this.notices = new MemberNotices(this, subscriber);
         subscriber.cursor.tellRunsTo(this::onRun);
-        askFor(members.stream().map(member -> member.filter).toList());
         members.forEach(this::add);
     }
 
@@ -159,11 +158,6 @@ final class GroupReader implements Subscriber.Handler {
         return subscriber.sources.isUnsupplied() && !subscriber.sources.awaitsVerdict();
     }
 
-    /** It passes all that its members want. */
-    Filter filter() {
-        return subscriber.sources.wanted();
-    }
-
     /** Whether it is polled before the others, and for as long as it likes. */
     boolean isUrgent() {
         return subscriber.isLive() && !isAside;
@@ -179,27 +173,8 @@ final class GroupReader implements Subscriber.Handler {
                 .toList();
     }
 
-    /** Asks its source for that too, and returns whether that already sends it. */
-    boolean widenFor(Filter needed, long nowNs) {
-        if (!SubscriberSources.covers(filter(), needed)) {
-            askFor(List.of(filter(), needed));
-            mayBeTooWide = true;
-            narrowingDueNs = nowNs + NARROWING_GAP_NS;
-        }
-        return subscriber.sources.keepsSupplying(needed);
-    }
-
-    void narrowIfDue(long nowNs) {
-        if (mayBeTooWide && nowNs >= narrowingDueNs && mayMerge()) {
-            askFor(members().stream().map(member -> member.filter).toList());
-            mayBeTooWide = false;
-            narrowingDueNs = nowNs + NARROWING_GAP_NS;
-        }
-    }
-
     /** That reader is not behind this one. */
     void takeMembersOf(GroupReader other) {
-        mayBeTooWide |= other.mayBeTooWide;
         gathersUntilNs = Math.min(gathersUntilNs, other.gathersUntilNs);
         for (GroupMember member : other.members()) {
             other.remove(member);
@@ -223,6 +198,7 @@ final class GroupReader implements Subscriber.Handler {
         Geometry geometry = context.cluster.settings().geometry();
         for (GroupMember member : List.copyOf(waiting)) {
             if (member.state == State.WAITING && member.place.strideStart(geometry) > subscriber.cursor.offset()) {
+                hasKeptOthersWaiting = true;
                 leave(member, null);
             }
         }
@@ -234,12 +210,8 @@ final class GroupReader implements Subscriber.Handler {
                 .filter(member -> member.state == State.WAITING && member.isOverdue(nowNs))
                 .sorted(Comparator.comparingLong(member -> member.place.position))
                 .toList();
-        overdue.forEach(member -> tellOfSource(member, true));
+        overdue.forEach(notices::tellSourceLost);
         return overdue.stream().filter(this::isHere).toList();
-    }
-
-    private void askFor(List<Filter> filters) {
-        subscriber.sources.askFor(context.readable.apply(Filter.covering(filters)));
     }
 
     private void add(GroupMember member) {
@@ -260,7 +232,7 @@ final class GroupReader implements Subscriber.Handler {
         member.place.position = member.position();
         member.place.waitedNs = subscriber.sourceWatch.waitedNs();
         member.turnsGivenUp = 0;
-        mayBeTooWide = true;
+        filter.onMemberLeft();
         if (member.state == State.SERVED) {
             member.place.history = subscriber.cursor.history();
             member.waitsSinceNs = context.clock.nanoTime();
@@ -314,11 +286,11 @@ final class GroupReader implements Subscriber.Handler {
         }
         if (!hasPolled) {
             hasPolled = true;
-            members().forEach(this::matchSource);
+            members().forEach(notices::matchSource);
         }
         if (wasLive != subscriber.isLive()) {
             wasLive = !wasLive;
-            members().forEach(this::matchLiveness);
+            members().forEach(notices::matchLiveness);
         }
         return work;
     }
@@ -380,7 +352,7 @@ final class GroupReader implements Subscriber.Handler {
         wasLive = false;
         for (GroupMember member : members()) {
             if (isServed(member)) {
-                tellBehind(member);
+                notices.tellBehind(member);
             } else if (isHere(member) && member.place.isLive) {
                 // Its own next message may be fresh, and need not wait for a reader that is late.
                 leave(member, null);
@@ -390,12 +362,12 @@ final class GroupReader implements Subscriber.Handler {
 
     @Override
     public void onSourceLost(long position) {
-        members().forEach(this::matchSource);
+        members().forEach(notices::matchSource);
     }
 
     @Override
     public void onSourceFound(long position) {
-        members().forEach(this::matchSource);
+        members().forEach(notices::matchSource);
     }
 
     /** A host may make hundreds of millions of these calls a second, so the loop holds all that is usual, and the compiler can inline the handler in it. */
@@ -490,8 +462,8 @@ final class GroupReader implements Subscriber.Handler {
         member.account = new SlowMemberDetector.Account();
         slots.add(member);
         member.enter(State.SERVED, this);
-        matchSource(member);
-        matchLiveness(member);
+        notices.matchSource(member);
+        notices.matchLiveness(member);
     }
 
     private void requireFresh(StalenessTracker backlog, long offset) {
@@ -500,51 +472,8 @@ final class GroupReader implements Subscriber.Handler {
         }
     }
 
-    private void matchLiveness(GroupMember member) {
-        if (!isServed(member)) {
-            return;
-        }
-        if (subscriber.isLive()) {
-            member.place.isLive = true;
-            if (member.isBehind) {
-                member.isBehind = false;
-                call(member, handler -> handler.onCaughtUp(member.position()));
-            }
-        } else if (member.place.isLive) {
-            tellBehind(member);
-        }
-    }
-
-    private void tellBehind(GroupMember member) {
-        if (isServed(member) && !member.isBehind) {
-            member.place.isLive = false;
-            member.isBehind = true;
-            call(member, handler -> handler.onFellBehind(member.position()));
-        }
-    }
-
-    /** A member that has been told of a loss has a source again only once it is served. */
-    private void matchSource(GroupMember member) {
-        if (subscriber.lacksSource() || isServed(member)) {
-            tellOfSource(member, subscriber.lacksSource());
-        }
-    }
-
-    private void tellOfSource(GroupMember member, boolean isLost) {
-        if (isHere(member) && member.lacksSource != isLost) {
-            member.lacksSource = isLost;
-            call(member, handler -> {
-                if (member.lacksSource) {
-                    handler.onSourceLost(member.position());
-                } else {
-                    handler.onSourceFound(member.position());
-                }
-            });
-        }
-    }
-
     /** For all but messages and blocks, whose calls must not allocate. */
-    private void call(GroupMember member, Consumer<GroupMember.Handler> action) {
+    void call(GroupMember member, Consumer<GroupMember.Handler> action) {
         if (isHere(member)) {
             endTurn(member, turns.call(member, (handler, given) -> given.accept(handler), action));
         }
@@ -554,14 +483,14 @@ final class GroupReader implements Subscriber.Handler {
      * Any call of a handler may have closed that member, or let another thread take it over. One that is found closed leaves here and
      * now, so that once anything has been withheld from it, nothing later can reach it.
      */
-    private boolean isHere(GroupMember member) {
+    boolean isHere(GroupMember member) {
         if (member != null && member.reader == this && member.isClosed) {
             leave(member, null);
         }
         return member != null && member.reader == this;
     }
 
-    private boolean isServed(GroupMember member) {
+    boolean isServed(GroupMember member) {
         return isHere(member) && member.state == State.SERVED;
     }
 

@@ -1,7 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.client.MemberQueue.Rank;
-import io.kestrel.log.Filter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -99,7 +98,7 @@ final class GroupReaders {
         for (int i = all.size() - 1; i >= 0; i--) {
             GroupReader reader = all.get(i);
             GroupReader target = all.size() > 1 && reader.mayMerge() ? targetFor(i, isTidying, nowNs) : null;
-            if (target != null && target.widenFor(reader.filter(), nowNs)) {
+            if (target != null && target.filter.widenFor(reader.filter, nowNs)) {
                 target.takeMembersOf(reader);
             }
             if (reader.isEmpty()) {
@@ -143,12 +142,12 @@ final class GroupReaders {
                     && target.mayMerge()
                     && (other.isLive() || other.place.hasBegun())
                     && gapBytes >= 0
-                    && gapBytes <= reachBytes
+                    && gapBytes <= (target.hasKeptOthersWaiting && !other.isLive() ? 0 : reachBytes)
                     && other.isLive() == own.isLive()
                     && other.streamId() == own.streamId()
                     && other.historyStart() == own.historyStart()
                     && (!own.isLive() || other.lagNs() - own.lagNs() <= harmfulLagNs)
-                    && (!own.isLive() || i < index || mayTakeOlder(target, reader.filter(), nowNs))) {
+                    && (!own.isLive() || i < index || mayTakeOlder(target, reader, nowNs))) {
                 return target;
             }
         }
@@ -156,7 +155,7 @@ final class GroupReaders {
     }
 
     /** Otherwise each newcomer would be asked to fetch a second copy for all the others. */
-    private static boolean mayTakeOlder(GroupReader newer, Filter wanted, long nowNs) {
-        return nowNs - newer.startedNs >= SETTLING_NS || newer.subscriber.sources.keepsSupplying(wanted);
+    private static boolean mayTakeOlder(GroupReader newer, GroupReader older, long nowNs) {
+        return nowNs - newer.startedNs >= SETTLING_NS || newer.filter.includes(older.filter);
     }
 }

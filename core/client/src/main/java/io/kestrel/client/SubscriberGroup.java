@@ -367,7 +367,9 @@ public final class SubscriberGroup implements AutoCloseable {
                     reader.leave(member, null);
                 }
             }
-            reader.narrowIfDue(nowNs);
+            if (reader.filter.isDueForNarrowing(nowNs) && reader.mayMerge()) {
+                reader.filter.narrowTo(reader.members(), nowNs);
+            }
         }
     }
 

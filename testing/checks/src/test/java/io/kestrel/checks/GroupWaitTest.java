@@ -88,6 +88,26 @@ class GroupWaitTest extends ColdScenario {
     }
 
     @Test
+    void memberDoesNotGoBackToAReplayThatKeepsLosingItsSource() {
+        begin(new Disaster(1, 3, true));
+        publish(4000);
+        cluster.sites.forEach(site -> cluster.fabric.throttle(site.host, cluster.outside, 50_000, 32_000));
+        open();
+        Member early = join(From.START, Filter.ALL);
+        pollUntil(30 * SECOND, () -> !early.numbers.isEmpty());
+        Member recent = join(From.number(3500), Filter.ALL);
+        pollUntil(5 * SECOND, () -> recent.member.isLocated() && group.readers() == 1);
+
+        cluster.bucket.trouble(_ -> true, 1, 0);
+        pollUntil(10 * SECOND, () -> group.readers() == 2);
+        cluster.bucket.heal();
+        pollUntil(20 * SECOND, () -> recent.numbers.contains(4000L));
+
+        recent.requireAllUpTo(4000);
+        assertThat(recent.notices).containsExactly("lost", "found");
+    }
+
+    @Test
     void memberThatStartedAtATimeKeepsItsPositionThoughNothingHasPassedItsFilter() {
         begin(new Disaster(1, 3, false, 2 * SECOND));
         publish(100);
