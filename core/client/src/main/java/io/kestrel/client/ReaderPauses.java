@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.feed.Upstream;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,6 +14,7 @@ final class ReaderPauses {
     private static final long NOT_RETURNING = Long.MIN_VALUE;
 
     private long polledNs;
+    private long lastGapNs;
     private long returnedNs = NOT_RETURNING;
 
     ReaderPauses(long nowNs) {
@@ -23,6 +25,15 @@ final class ReaderPauses {
         return nowNs - polledNs;
     }
 
+    /** A sentence for a reader without a source, if its caller has made only one poll after a long gap. */
+    Optional<String> whyTooSeldom() {
+        return lastGapNs <= LONG_GAP_NS
+                ? Optional.empty()
+                : Optional.of("Waiting for a source: this subscriber was not polled for "
+                        + TimeUnit.NANOSECONDS.toSeconds(lastGapNs)
+                        + " s, and a new session takes several polls close together; poll until that returns 0.");
+    }
+
     /**
      * Called at the end of each poll. The upstream is null if none is open, and the position is negative until it has been found.
      *
@@ -30,6 +41,7 @@ final class ReaderPauses {
      */
     boolean isReturning(Upstream upstream, long position, boolean needsAnswer, long nowNs) {
         returnedNs = needsAnswer || nowNs - polledNs > LONG_GAP_NS ? nowNs : returnedNs;
+        lastGapNs = nowNs - polledNs;
         polledNs = nowNs;
         if (returnedNs != NOT_RETURNING
                 && (upstream == null

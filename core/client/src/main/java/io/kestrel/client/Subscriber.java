@@ -375,6 +375,7 @@ public final class Subscriber implements AutoCloseable {
                 .or(this::versionMismatch)
                 .or(this::whyNoSharedMemory)
                 .or(this::whyUnsupplied)
+                .or(() -> pauses.whyTooSeldom().filter(_ -> !hasSource()))
                 .orElse(
                         sources.isOwedBytes() && sources.isCurrent(clock.nanoTime())
                                 ? "Waiting for a source: one answers, but its messages do not arrive; check its load, and the path's MTU."

@@ -152,13 +152,26 @@ class BehindByAgeTest implements Subscriber.Handler {
         assertToldOnceAndInTime();
     }
 
-    /** Far more offers come between two of these polls than one call takes from a socket. Beyond five seconds, a relay's ticket can lapse. */
+    /** Far more offers come between two of these polls than one call takes from a socket, and a relay's new ticket lies behind them. */
     @ParameterizedTest
-    @EnumSource(names = {"NODE_UDP", "RELAY_UDP"})
-    void aUdpSubscriberThatPollsOnceInFourSecondsIsToldThatItHasCaughtUp(Route route) {
-        fallBehindAndPollOnceEvery(4 * SECOND, route);
+    @CsvSource({"NODE_UDP, 4", "RELAY_UDP, 4", "NODE_UDP, 7", "RELAY_UDP, 7", "RELAY_UDP, 9"})
+    void aUdpSubscriberThatPollsOnceInSomeSecondsIsToldThatItHasCaughtUp(Route route, int seconds) {
+        fallBehindAndPollOnceEvery(seconds * SECOND, route);
 
         assertToldOnceAndInTime();
+    }
+
+    @Test
+    void aSubscriberThatIsPolledTooSeldomToKeepASessionSaysSo() {
+        subscribe(Route.RELAY_UDP, From.LIVE);
+
+        for (int tick = 0; tick < 8; tick++) {
+            rig.world.runFor(20 * SECOND);
+            subscriber.poll(this);
+        }
+
+        assertThat(subscriber.lacksSource()).isTrue();
+        assertThat(subscriber.whyNoSource()).contains("was not polled for 20 s");
     }
 
     @Test

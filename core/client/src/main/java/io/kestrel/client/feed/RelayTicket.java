@@ -44,6 +44,7 @@ final class RelayTicket {
 
     private long expiresNs;
     private long renewalDueNs;
+    private long renewalAskedNs = Long.MIN_VALUE;
 
     RelayTicket(Key key, Handshake handshake, long address, Wire wire, Socket socket) {
         this.key = key;
@@ -63,9 +64,15 @@ final class RelayTicket {
         return true;
     }
 
+    /** Whether its ticket has run out, and the answer to a renewal could still bring one that has not. */
+    boolean mayBeRenewedLate(long nowNs) {
+        return relay != null && nowNs >= expiresNs && !isTrusted && nowNs - Feeds.TICKET_LIFETIME_NS < renewalAskedNs;
+    }
+
     void renewIfDue(long nowNs) {
         if (relay != null && nowNs >= renewalDueNs) {
             renewalDueNs = nowNs + RETRY_NS;
+            renewalAskedNs = nowNs;
             ask(relay.keyId(), relay.firstClient(), relay.lastClient(), nowNs);
         }
     }

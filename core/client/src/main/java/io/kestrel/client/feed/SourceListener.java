@@ -51,6 +51,11 @@ final class SourceListener implements Socket.Listener {
     private final NanoClock bootClock;
     private final boolean isRelay;
     private final OfferDecoder offer = new OfferDecoder();
+    /**
+     * A reader that is polled seldom finds its new ticket in the socket, behind what the relay sent before it. Those datagrams wait here
+     * until the socket is empty or the ticket has been read, so the session lasts, and yet nothing is believed without a ticket.
+     */
+    private final HeldDatagrams beforeTicket = new HeldDatagrams();
 
     private long nowNs;
     private long socketEmptyNs;
@@ -106,9 +111,10 @@ final class SourceListener implements Socket.Listener {
             hasReadUnaskedOffer = false;
             taken = socket.receive(this);
             datagrams += taken;
-        } while (flow.extracts == null
+        } while (flow.extracts == null && beforeTicket.isEmpty()
                 ? hasReadUnaskedOffer && datagrams < MAX_DATAGRAMS_PER_POLL
                 : taken > 0 && datagrams < MAX_EXTRACTS_PER_POLL);
+        beforeTicket.releaseTo(this);
         datagrams += multicast.poll(atNs);
         flow.recordSupplies();
         socketEmptyNs = datagrams == 0 ? atNs : socketEmptyNs;
@@ -126,6 +132,18 @@ final class SourceListener implements Socket.Listener {
         FeedSource source = sourceSelector.find(wire.session());
         if (source == null) {
             return;
+        }
+        if (source.ticket.mayBeRenewedLate(nowNs)) {
+            if (type == TicketDecoder.TEMPLATE_ID) {
+                onTicket(source);
+                // An answer to an older question, or a forged one, settles nothing.
+                if (!source.ticket.mayBeRenewedLate(nowNs)) {
+                    beforeTicket.releaseTo(this);
+                }
+                return;
+            } else if (beforeTicket.hold(from, buffer, offset, length)) {
+                return;
+            }
         }
         source.checkTicket(nowNs);
         if (Handshake.handles(type)) {
