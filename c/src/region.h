@@ -61,7 +61,12 @@ struct hello {
     int64_t history;
     int32_t generation;
     int32_t resume_code;
-    int64_t last_sequenced;
+    union {
+        int64_t last_sequenced;
+        /* Nothing before this position is still to come for a subscriber. It is -1 at first, and 0 from release 0.3.0.
+         */
+        int64_t passed;
+    };
     uint64_t first_offer;
     /* A subscriber's place, in which start is a bookmark's position if it has one; or more facts of a gateway. */
     union {
@@ -141,6 +146,9 @@ struct place {
     uint64_t stream_id;
     int64_t behind_after_ns;
 };
+
+/* The detail of a RECORD_PROGRESS that leaves the start as it is, and is only noted beside it. */
+enum { PROGRESS_KEEPS_START = 1 };
 
 enum { ENTRY_IS_LIVE = 1, ENTRY_TIME_IS_UNCERTAIN = 2, ENTRY_EVENT_SHIFT = 8 };
 

@@ -61,6 +61,7 @@ static bool describe(const kestrel_read_options *read, struct hello *hello) {
     *hello = (struct hello){.role = ROLE_SUBSCRIBER,
                             .client = read->start_client,
                             .from = read->from,
+                            .passed = -1,
                             .start = read->start,
                             .stream_id = read->stream_id,
                             .topic_count = (uint32_t)read->topic_count,
@@ -79,8 +80,10 @@ static bool describe(const kestrel_read_options *read, struct hello *hello) {
  */
 static void on_place(kestrel_subscriber *subscriber, const struct place *place) {
     struct hello *hello = &subscriber->link.hello;
-    if (place->record.kind == RECORD_PROGRESS || hello->from == KESTREL_FROM_START ||
-        hello->from == KESTREL_FROM_LIVE) {
+    if (place->record.kind == RECORD_PROGRESS && place->record.detail == PROGRESS_KEEPS_START) {
+        hello->passed = place->position > hello->passed ? place->position : hello->passed;
+    } else if (place->record.kind == RECORD_PROGRESS || hello->from == KESTREL_FROM_START ||
+               hello->from == KESTREL_FROM_LIVE) {
         hello->from = KESTREL_FROM_POSITION;
         hello->start = place->position;
     }

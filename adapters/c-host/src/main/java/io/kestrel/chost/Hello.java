@@ -29,6 +29,7 @@ final class Hello {
     private static final int GENERATION = 24;
     private static final int RESUME_CODE = 28;
     private static final int LAST_SEQUENCED = 32;
+    private static final int PASSED = LAST_SEQUENCED;
     private static final int FIRST_OFFER = 40;
     private static final int START = 48;
     private static final int STREAM_ID = 56;
@@ -141,6 +142,11 @@ final class Hello {
                 ? Optional.of(new Bookmark(
                         fields.getLong(START), streamId(), fields.getLong(BATCH_POSITION), fields.getLong(CHECKSUM)))
                 : Optional.empty();
+    }
+
+    /** Nothing before this position is still to come. It is negative if the library has yet to be told one, and 0 if it keeps none. */
+    long passed() {
+        return fields.getLong(PASSED);
     }
 
     /** Unless there is a bookmark. */

@@ -1,10 +1,12 @@
 package io.kestrel.chost;
 
+import io.kestrel.client.Bookmark;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Event;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
+import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.log.From;
 import io.kestrel.log.Topic;
 import io.kestrel.transport.Host;
@@ -12,6 +14,7 @@ import io.kestrel.transport.Network;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -39,6 +42,9 @@ final class Reading implements Role, Subscriber.Handler {
     private static final long LOOK_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
 
+    private static final long ANY_TIME = Long.MIN_VALUE;
+    private static final int KEEPS_START = 1;
+
     private static final int PLACE_BYTES = 32;
     private static final int ENTRY_BYTES = 80;
     private static final int IS_LIVE = 1;
@@ -50,14 +56,23 @@ final class Reading implements Role, Subscriber.Handler {
     private final Region region;
     private final UnsafeBuffer buffer;
     private final Outlet outlet;
-    private final Subscriber subscriber;
+    private final Function<From, Subscriber> subscribers;
+    /** As {@link Hello#passed}. */
+    private final long passed;
+    /** Segments expire whole, so the library hears of each, and a resume reads little again. */
+    private final long passedGapBytes;
+
     private final KeyProof proof;
     private final long keyId;
     private final long behindAfterNs;
 
+    private Subscriber subscriber;
+    /** It resumes from a bookmark, and may yet go on from {@link #passed} instead. */
+    private boolean hasSecondStart;
+
     private boolean isOpen;
     /** It starts at a time that may not have come, for which no position can stand. */
-    private boolean awaitsTime;
+    private long notBeforeNs;
 
     private boolean isProven;
     private boolean hasRoom = true;
@@ -69,6 +84,8 @@ final class Reading implements Role, Subscriber.Handler {
 
     /** The library can resume here. */
     private long toldPosition;
+    /** What the library was last told beside its start. */
+    private long toldPassed;
     /** The key is known not to have been revoked before this position. */
     private long allowedEnd;
 
@@ -86,11 +103,22 @@ final class Reading implements Role, Subscriber.Handler {
         this.proof = new KeyProof(host, network, relay.cluster(), hello.key);
         // With the relay named, it maps no other memory than that one's, whose revocations it can check.
         Subscriber.Options options = new Subscriber.Options(Via.AUTO, List.of(relay.address())).with(hello.filter);
-        this.subscriber = hello.bookmark()
-                .map(bookmark -> new Subscriber(host, network, cluster, hello.key, bookmark, options))
-                .orElseGet(() -> new Subscriber(host, network, cluster, hello.key, hello.from(), options));
-        this.awaitsTime = hello.bookmark().isEmpty() && hello.from().kind() == From.Kind.TIME;
-        subscriber.keepToStream(hello.streamId());
+        this.subscribers = from -> {
+            Subscriber started = new Subscriber(host, network, cluster, hello.key, from, options);
+            started.keepToStream(hello.streamId());
+            return started;
+        };
+        this.passed = hello.passed();
+        this.passedGapBytes = Math.min(PROGRESS_BYTES, cluster.settings().segmentBytes());
+        Bookmark bookmark = hello.bookmark().orElse(null);
+        From from = bookmark == null ? hello.from() : From.position(bookmark.position());
+        boolean hasGoneOn = passed > (from.kind() == From.Kind.POSITION ? from.value() : 0);
+        this.notBeforeNs = from.kind() == From.Kind.TIME ? from.value() : ANY_TIME;
+        // Only a bookmark is checked against the stream, so it is tried first.
+        this.hasSecondStart = bookmark != null && hasGoneOn;
+        this.subscriber = bookmark == null
+                ? subscribers.apply(hasGoneOn ? From.position(passed) : from)
+                : new Subscriber(host, network, cluster, hello.key, bookmark, options);
     }
 
     @Override
@@ -110,6 +138,14 @@ final class Reading implements Role, Subscriber.Handler {
             work = subscriber.poll(this);
         } catch (RingIsFull _) {
             return 1;
+        } catch (ExpiredException e) {
+            if (!hasSecondStart || subscriber.position() >= passed) {
+                throw e;
+            }
+            hasSecondStart = false;
+            subscriber.close();
+            subscriber = subscribers.apply(From.position(passed));
+            return 1;
         }
         if (atNs - lookedNs >= LOOK_NS) {
             lookedNs = atNs;
@@ -126,10 +162,15 @@ final class Reading implements Role, Subscriber.Handler {
         if (!outlet.hasRoom(Region.OVERHANG_BYTES)) {
             return;
         }
+        long position = subscriber.position();
         if (!isOpen && subscriber.isLocated()) {
-            open(subscriber.position());
-        } else if (isOpen && !awaitsTime && subscriber.position() - toldPosition >= PROGRESS_BYTES) {
-            putPlace(outlet.claim(Outlet.Kind.PROGRESS, 0, PLACE_BYTES), subscriber.position());
+            open(position);
+        } else if (isOpen && notBeforeNs == ANY_TIME && position - toldPosition >= PROGRESS_BYTES) {
+            toldPosition = position;
+            putPlace(outlet.claim(Outlet.Kind.PROGRESS, 0, PLACE_BYTES), position);
+        } else if (isOpen && passed != 0 && position / passedGapBytes > Math.max(toldPosition, toldPassed) / passedGapBytes) {
+            toldPassed = position;
+            putPlace(outlet.claim(Outlet.Kind.PROGRESS, KEEPS_START, PLACE_BYTES), position);
         }
         outlet.putObstacle(isOpen && !subscriber.lacksSource() ? "" : subscriber.whyNoSource());
     }
@@ -145,11 +186,11 @@ final class Reading implements Role, Subscriber.Handler {
 
     private void open(long position) {
         isOpen = true;
+        toldPosition = position;
         putPlace(outlet.claimOpened(PLACE_BYTES), position);
     }
 
     private void putPlace(int at, long position) {
-        toldPosition = position;
         buffer.putLong(at + 8, position);
         buffer.putLong(at + 16, subscriber.streamId());
         buffer.putLong(at + 24, behindAfterNs);
@@ -157,6 +198,9 @@ final class Reading implements Role, Subscriber.Handler {
 
     @Override
     public void onMessage(Message message) {
+        if (message.timeNs() < notBeforeNs) {
+            return;
+        }
         int length = message.length();
         int flags = message.isTimeUncertain() ? TIME_IS_UNCERTAIN : 0;
         int at = claimEntry(
@@ -170,6 +214,9 @@ final class Reading implements Role, Subscriber.Handler {
 
     @Override
     public void onEvent(Event event) {
+        if (event.timeNs() < notBeforeNs) {
+            return;
+        }
         int kind = switch (event.kind()) {
             case OPENED -> 1;
             case CLOSED -> 2;
@@ -212,7 +259,7 @@ final class Reading implements Role, Subscriber.Handler {
         if (!isOpen) {
             open(position);
         }
-        awaitsTime = false;
+        notBeforeNs = ANY_TIME;
         batchPosition = subscriber.bookmarkBatchPosition();
         batchCommittedNs = nowNs - subscriber.entryAgeNs();
     }
