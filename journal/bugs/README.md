@@ -599,3 +599,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-1023: on a full cluster, requests for the time used up the room for departures](wrong-1023-time-requests-used-up-the-reserve.md)
 - [crash-1052: with a small `mtu`, no node could be restarted](crash-1052-a-small-mtu-left-out-the-version.md)
 - [hang-1310: `status` called a follower healthy while its disk hung](hang-1310-status-passed-a-follower-whose-disk-hung.md)
+- [hang-1078: a subscriber that polled every 8 s lost its relay for good](hang-1078-a-slow-poller-lost-its-relay.md)
+- [other-1094: subscribers did not find their host's relay](other-1094-subscribers-passed-their-relay-by.md)

@@ -35,7 +35,11 @@ class CQuietSubscriberIT {
                 Gateway gateway = kestrel.gateway(1);
                 long first = publish(gateway.withTopic(QUIET_TOPIC), 8);
                 marked.awaitLine("message " + first);
-                long afterNs = kestrel.subscribe(From.position(first)).next(Run.PATIENCE).orElseThrow().timeNs() + 1;
+                long afterNs = kestrel.subscribe(From.position(first))
+                                .next(Run.PATIENCE)
+                                .orElseThrow()
+                                .timeNs()
+                        + 1;
                 try (CDriver timed = subscribe(library, socket, key, CDriver.FROM_TIME, afterNs);
                         CDriver early = subscribe(library, socket, key, CDriver.FROM_TIME, tomorrowNs)) {
                     IntStream.range(0, 140).forEach(_ -> publish(gateway.withTopic(1), 50_000));
@@ -73,7 +77,8 @@ class CQuietSubscriberIT {
 
     private static CDriver subscribe(CLibrary library, Path socket, Path key, int from, long start) {
         long timeoutMs = Run.PATIENCE.toMillis();
-        return new CDriver(library.run("driver", "subscriber", socket, key, timeoutMs, from, start, QUIET_TOPIC)).opened();
+        return new CDriver(library.run("driver", "subscriber", socket, key, timeoutMs, from, start, QUIET_TOPIC))
+                .opened();
     }
 
     private static Run startRelay(ProcessCluster cluster, Path socket) {

@@ -168,7 +168,9 @@ final class Reading implements Role, Subscriber.Handler {
         } else if (isOpen && notBeforeNs == ANY_TIME && position - toldPosition >= PROGRESS_BYTES) {
             toldPosition = position;
             putPlace(outlet.claim(Outlet.Kind.PROGRESS, 0, PLACE_BYTES), position);
-        } else if (isOpen && passed != 0 && position / passedGapBytes > Math.max(toldPosition, toldPassed) / passedGapBytes) {
+        } else if (isOpen
+                && passed != 0
+                && position / passedGapBytes > Math.max(toldPosition, toldPassed) / passedGapBytes) {
             toldPassed = position;
             putPlace(outlet.claim(Outlet.Kind.PROGRESS, KEEPS_START, PLACE_BYTES), position);
         }

@@ -141,7 +141,7 @@ final class SubscriberPlace implements AutoCloseable {
         if (isLive && (local.terms() != null || local.tryAttach(-1, false, nowNs))) {
             return pollMemory(nowNs);
         }
-        if (awaitsSharedMemory()) {
+        if (awaitsSharedMemory() && !local.hasUnlistedRelay(nowNs)) {
             return 0;
         }
         Upstream upstream = sources.openUpstream();

@@ -98,6 +98,9 @@ final class SubscriberSources implements AutoCloseable {
                 this::mapped);
         this.local = new LocalStream(
                 host, this::mapped, geometry, standstillNs, key.grant().keyId());
+        if (via != Via.UDP && options.feeds().isEmpty()) {
+            local.useUnlistedRelays();
+        }
         this.ring = ring;
         this.chain = new Chain(geometry);
         this.cursor = cursor;

@@ -1,5 +1,6 @@
 package io.kestrel.log;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -29,6 +30,11 @@ public interface Memory {
         try (Region region = open(name, false)) {
             return region != null;
         }
+    }
+
+    /** The names that are in use, as far as this memory can list them now. */
+    default List<String> names() {
+        return List.of();
     }
 
     /** Whether shared regions are kept in memory, as they should be, and not on a disk that could be restored. */

@@ -37,12 +37,16 @@ public final class LocalStream implements AutoCloseable {
     private final ReaderPage page;
     private final Geometry geometry;
     private final Supplier<List<Long>> feeds;
+    /** Null unless it may use those too. */
+    private UnlistedFeeds unlisted;
+
     private final int marginBytes;
     private final long longestLeaseNs;
 
     private final HedgeDelay hedgeDelay = new HedgeDelay();
     private Memory.Region region;
     private TermBuffers terms;
+    private boolean isListed;
     /** Null once the index has been looked for. */
     private String indexName;
 
@@ -79,6 +83,16 @@ public final class LocalStream implements AutoCloseable {
         }
     }
 
+    /** From now on it also uses relays that are not among its feeds. */
+    public void useUnlistedRelays() {
+        unlisted = new UnlistedFeeds(host);
+    }
+
+    /** Whether it may use such a relay, and there seems to be one. */
+    public boolean hasUnlistedRelay(long nowNs) {
+        return unlisted != null && !unlisted.besides(feeds.get(), nowNs).isEmpty();
+    }
+
     /** Null unless attached. */
     public TermBuffers terms() {
         return terms;
@@ -97,7 +111,9 @@ public final class LocalStream implements AutoCloseable {
     /** That of the buffers, if it is later than the reader's and has a leader; otherwise null. */
     public History laterHistory(long nowNs) {
         History theirs = terms.history();
-        return theirs != null && theirs.id() > history && isOfOwnStream() && terms.isCurrent(nowNs) ? theirs : null;
+        return isListed && theirs != null && theirs.id() > history && isOfOwnStream() && terms.isCurrent(nowNs)
+                ? theirs
+                : null;
     }
 
     public boolean isOfOwnHistory() {
@@ -122,7 +138,19 @@ public final class LocalStream implements AutoCloseable {
         }
         retryDueNs = nowNs + retryGapNs;
         retryGapNs = Math.min(RETRY_NS, retryGapNs + retryGapNs / 4);
-        for (long feed : feeds.get()) {
+        List<Long> listed = feeds.get();
+        // A drill's cluster may share this host and this folder. So an unlisted relay decides no reader's start, stream
+        // or history.
+        return tryAttach(listed, true, position, isDesperate, nowNs)
+                || (unlisted != null
+                        && position >= 0
+                        && tryAttach(unlisted.besides(listed, nowNs), false, position, isDesperate, nowNs));
+    }
+
+    private boolean tryAttach(
+            List<Long> candidates, boolean areListed, long position, boolean isDesperate, long nowNs) {
+        isListed = areListed;
+        for (long feed : candidates) {
             region = tryOpen(host.memory(), Cluster.streamName(host.current(feed)));
             terms = region == null ? null : TermBuffers.attach(region.buffer());
             boolean serves =

@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToIntBiFunction;
+import java.util.stream.Stream;
 import org.agrona.BitUtil;
 import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -138,6 +140,15 @@ public final class HostMemory implements Memory {
     @Override
     public boolean exists(String name) {
         return !Files.notExists(path(name));
+    }
+
+    @Override
+    public List<String> names() {
+        try (Stream<Path> files = isTrusted() ? Files.list(folder.path()) : Stream.empty()) {
+            return files.map(file -> file.getFileName().toString()).sorted().toList();
+        } catch (IOException | UncheckedIOException e) {
+            return List.of();
+        }
     }
 
     /** Whether that file system keeps its files only in memory. */

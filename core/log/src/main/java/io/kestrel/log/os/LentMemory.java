@@ -39,6 +39,11 @@ public final class LentMemory implements Memory, AutoCloseable {
     }
 
     @Override
+    public List<String> names() {
+        return shared.names();
+    }
+
+    @Override
     public Inbox openInbox(String name, int bytes) {
         return shared.openInbox(name, bytes);
     }
