@@ -601,3 +601,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-1310: `status` called a follower healthy while its disk hung](hang-1310-status-passed-a-follower-whose-disk-hung.md)
 - [hang-1078: a subscriber that polled every 8 s lost its relay for good](hang-1078-a-slow-poller-lost-its-relay.md)
 - [other-1094: subscribers did not find their host's relay](other-1094-subscribers-passed-their-relay-by.md)
+- [other-1101: a gateway that a twin of the same `Kestrel` had displaced did not end](other-1101-a-displaced-gateway-did-not-end.md)
+- [wrong-1314: `Kestrel.resume` of a twin's holder was told that it was fenced](wrong-1314-a-resumed-twin-was-told-it-was-fenced.md)
+- [wrong-1318: a Java twin resumed in a new stream](wrong-1318-a-java-twin-resumed-in-another-stream.md)

@@ -198,6 +198,37 @@ class ClientIT {
         }
     }
 
+    @Test
+    void twinsAndAGatewayOfOneClientEndEachOtherAtOnce() {
+        try (Kestrel kestrel = cluster.connect(Via.UDP)) {
+            Gateway first = kestrel.gateway(31);
+            assertThat(first.lastSequenced()).isZero();
+            List<Gateway> twins = List.of(kestrel.twin(31), kestrel.twin(31));
+            assertThat(twins).map(Gateway::lastSequenced).containsOnly(0L);
+
+            assertThat(first.endedBy()).contains(Failure.FENCED);
+            assertThat(twins).noneMatch(Gateway::hasEnded);
+
+            Gateway last = kestrel.gateway(31);
+            assertThat(last.lastSequenced()).isZero();
+
+            assertThat(twins).allMatch(Gateway::hasEnded);
+            assertThat(last.publish(bytes("order"))).isInstanceOf(Outcome.Sequenced.class);
+        }
+    }
+
+    @Test
+    void twinsHolderIsResumedAsATwin() {
+        try (Kestrel before = cluster.connect(Via.UDP);
+                Kestrel after = cluster.connect(Via.UDP)) {
+            Gateway twin = before.twin(32);
+            twin.publish(1, bytes("one"));
+
+            assertThat(after.resume(twin.holder(), 2).publish(2, bytes("two"))).isInstanceOf(Outcome.Sequenced.class);
+            assertThat(twin.publish(3, bytes("three"))).isInstanceOf(Outcome.Sequenced.class);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"SHM", "UDP"})
     void aSubscriberThatStopsReadingIsToldAndMissesNothing(Via via) {

@@ -106,10 +106,7 @@ public final class Connection implements AutoCloseable {
      * way it ends unless the client ID is still as that holder says.
      */
     public Publisher resume(Holder holder, Publisher.Listener listener) {
-        FenceRequest opening = holder.kind() == HolderQuery.Kind.TWINS
-                ? FenceRequest.takingOver(holder, 0)
-                : FenceRequest.resuming(holder, 0, clock.nanoTime(), Open.Resumer.SUCCESSOR);
-        return open(holder, opening, listener);
+        return open(holder, FenceRequest.succeeding(holder, 0, clock.nanoTime(), Open.Resumer.SUCCESSOR), listener);
     }
 
     /** For a relay: as {@link #publisher} or {@link #twin}, for a program that began to open at that time by the host's clock. */
@@ -311,8 +308,7 @@ public final class Connection implements AutoCloseable {
     }
 
     private Publisher open(Holder from, FenceRequest opening, Publisher.Listener listener) {
-        SequenceWindow window = new SequenceWindow(from.kind() == HolderQuery.Kind.TWINS, from.lastSequenced());
-        return open(from.client(), window, opening, listener);
+        return open(from.client(), new SequenceWindow(from.isTwins(), from.lastSequenced()), opening, listener);
     }
 
     Publisher open(int client, SequenceWindow window, FenceRequest opening, Publisher.Listener listener) {

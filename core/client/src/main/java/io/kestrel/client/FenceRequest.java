@@ -3,7 +3,6 @@ package io.kestrel.client;
 import io.kestrel.log.Ring;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Answer;
-import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import java.util.OptionalInt;
@@ -80,9 +79,13 @@ final class FenceRequest {
         return request;
     }
 
+    /** As {@link #resuming}, but if the holder is twins, it joins them. */
+    static FenceRequest succeeding(Holder holder, long firstSeq, long nowNs, Open.Resumer resumer) {
+        return resuming(holder, firstSeq, nowNs, holder.isTwins() ? null : resumer);
+    }
+
     static FenceRequest ofSameProgram(Holder holder, int nonce, long nowNs) {
-        Open.Resumer resumer = holder.kind() == HolderQuery.Kind.TWINS ? null : Open.Resumer.SAME_PROGRAM;
-        FenceRequest request = resuming(holder, 0, nowNs, resumer);
+        FenceRequest request = succeeding(holder, 0, nowNs, Open.Resumer.SAME_PROGRAM);
         request.savedNonce = OptionalInt.of(nonce);
         request.mayHaveWon = true;
         return request;

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -50,6 +51,7 @@ final class GatewayWorker extends AbstractWorker {
     /** By client ID, how many gateways have not ended. An ID counts once in dividing the room. */
     private final Map<Integer, Integer> liveIds = new ConcurrentHashMap<>();
 
+    private final Queue<Holder> openedElsewhere = new ConcurrentLinkedQueue<>();
     private final Queue<PendingMessage> arriving = new ConcurrentLinkedQueue<>();
     /** The gateways that have a backlog, and some whose backlog has just gone. */
     private final Set<GatewayState> backlogged = new LinkedHashSet<>();
@@ -117,10 +119,25 @@ final class GatewayWorker extends AbstractWorker {
         return gatewayState;
     }
 
-    /** Any thread. */
+    /** Before its thread starts: it is to tell that listener of each opening. */
+    void onEachOpening(Consumer<Holder> listener) {
+        connection.requests.publishers.onOpened = listener;
+    }
+
+    /** Any thread. The client's other worker has opened that holder. */
+    void onOpenedElsewhere(Holder holder) {
+        handOver.offer(holder, openedElsewhere);
+    }
+
+    /** Any thread. An opening leaves its queue only once it has been acted on, so that is read first. */
     Optional<Failure> endOf(GatewayState gatewayState) {
+        Optional<Failure> displaced = openedElsewhere.stream()
+                .filter(_ -> gatewayState.hasOpened())
+                .flatMap(newer -> gatewayState.holder(0).endedBy(newer).stream())
+                .findFirst();
         return gatewayState
                 .endedBy()
+                .or(() -> displaced)
                 .or(() -> Optional.ofNullable(handOver.ended).map(_ -> Failure.CLOSED));
     }
 
@@ -214,6 +231,9 @@ final class GatewayWorker extends AbstractWorker {
             owners.add(Thread.currentThread());
         }
         int work = connection.poll();
+        for (; !openedElsewhere.isEmpty(); openedElsewhere.remove()) {
+            connection.requests.publishers.onOpenedElsewhere(openedElsewhere.element());
+        }
         opener.pollOpenings();
         long nowNs = clock.nanoTime();
         if (connection.isRefusedAPlace()) {

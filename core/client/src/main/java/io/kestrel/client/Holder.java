@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.HolderQuery;
+import java.util.Optional;
 
 /**
  * Who had a client ID at one moment, as a leader that a majority confirmed has told it. {@link Kestrel#takeOver} and
@@ -42,6 +43,18 @@ public record Holder(
 
     public Holder withLastSequenced(long seq) {
         return new Holder(client, kind, history, generation, resumeCode, seq, askedNs, predatesRaise, streamId);
+    }
+
+    boolean isTwins() {
+        return kind == HolderQuery.Kind.TWINS;
+    }
+
+    /** How this holder has ended, if that one's opening has displaced it. One of the two must be no twin. */
+    Optional<Failure> endedBy(Holder other) {
+        boolean isLater = other.history == history ? other.generation > generation : other.history > history;
+        return other.client == client && isLater
+                ? Optional.of(other.history == history ? Failure.FENCED : Failure.LOST)
+                : Optional.empty();
     }
 
     /** From the leader's answer to {@link HolderQuery#FENCE}. The last number is yet to be added. */

@@ -14,9 +14,9 @@ import io.kestrel.transport.os.WorkerThread;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,7 +61,7 @@ public final class Kestrel implements AutoCloseable {
     private final List<Subscription> subscriptions = new ArrayList<>();
     private final List<SubscriptionGroup> groups = new ArrayList<>();
     /** Twins have their own, as a leader ends a connection's attempt to hold a twin's later messages back. */
-    private final Map<Boolean, Running> byTwinship = new HashMap<>();
+    private final Map<Boolean, Running> byTwinship = new ConcurrentHashMap<>();
 
     private final Set<Thread> owners = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> allEnded = new CompletableFuture<>();
@@ -137,16 +137,20 @@ public final class Kestrel implements AutoCloseable {
 
     /**
      * As {@link #takeOver}, but in that gateway's place: a standby that began to open after that one still counts as
-     * newer. {@link Gateway#lastSequenced} throws {@link NotResumedException} if the ID is no longer that gateway's.
+     * newer. {@link Gateway#lastSequenced} throws {@link NotResumedException} if the ID is no longer that gateway's. If the holder is twins, it joins them.
      *
      * <p>Of several that resume from one holder, one wins and the rest are fenced, whichever answers are lost. Until the cluster's
      * version is 10, a leader may be unable to say which has won. The gateway then ends as {@link Failure#OPEN_AGAIN}; ask for the holder again.
      */
     public Gateway resume(Holder holder, long firstSeq) {
-        return resume(holder, firstSeq, Open.Resumer.SUCCESSOR);
+        long nowNs = host.clock().nanoTime();
+        return open(
+                holder.client(),
+                holder.isTwins(),
+                FenceRequest.succeeding(holder, firstSeq, nowNs, Open.Resumer.SUCCESSOR));
     }
 
-    /** As {@link #resume(Holder, long)}, for a relay that publishes for another program. */
+    /** As {@link #resume(Holder, long)}, for a relay that publishes for another program. It never joins twins. */
     public Gateway resume(Holder holder, long firstSeq, Open.Resumer resumer) {
         return open(
                 holder.client(),
@@ -320,11 +324,13 @@ public final class Kestrel implements AutoCloseable {
     private synchronized GatewayWorker workerFor(int client, boolean twin) {
         requireOpen();
         RequestTracker.requireMayPublish(key.grant(), client);
-        return byTwinship.computeIfAbsent(twin, _ -> start()).gatewayWorker;
+        return byTwinship.computeIfAbsent(twin, this::start).gatewayWorker;
     }
 
-    private Running start() {
+    private Running start(boolean twins) {
         GatewayWorker started = new GatewayWorker(host, cluster, key, options, owners);
+        started.onEachOpening(holder -> Optional.ofNullable(byTwinship.get(!twins))
+                .ifPresent(other -> other.gatewayWorker.onOpenedElsewhere(holder)));
         Consumer<Throwable> onFailure = e -> started.end("the client failed (" + e + "); connect again");
         try {
             return new Running(started, WorkerThread.start(started, 0, onFailure));

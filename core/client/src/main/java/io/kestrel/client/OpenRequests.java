@@ -75,11 +75,7 @@ record OpenRequests(
             case OPENED -> {
                 publisher.opening.predatesRaise = (ticket & Open.RAISED) == 0;
                 publisher.onOpened(value, generation);
-                // An idle publisher would otherwise never learn that it is fenced, and never be freed.
-                Publisher displaced = publishers.onOpened(publisher);
-                if (displaced != null) {
-                    displaced.onDisplaced(value);
-                }
+                publishers.onOpened(publisher);
             }
             case FENCED -> {
                 // Nobody has an ID whose next fence is its first.

@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.transport.Handshake;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 
@@ -13,8 +14,11 @@ final class PublisherTable {
 
     private final List<Publisher> byKey = new ArrayList<>();
     private final IntArrayList freeKeys = new IntArrayList();
-    /** By client ID, the lone publisher that this connection has opened last. */
-    private final Int2ObjectHashMap<Publisher> holders = new Int2ObjectHashMap<>();
+    /** By client ID, those that have opened and have not been displaced: one lone publisher, or twins. */
+    private final Int2ObjectHashMap<List<Publisher>> holders = new Int2ObjectHashMap<>();
+
+    /** Told of each opening. */
+    Consumer<Holder> onOpened = _ -> {};
 
     /** Every publisher before this index is a twin or has ended. */
     private int firstLive;
@@ -36,9 +40,22 @@ final class PublisherTable {
         }
     }
 
-    /** Returns the publisher that this one's opening has displaced on this connection, or null. */
-    Publisher onOpened(Publisher publisher) {
-        return publisher.window.twin ? holders.remove(publisher.client()) : holders.put(publisher.client(), publisher);
+    /** Ends those that this one's opening has displaced. An idle one would otherwise never learn that, and never be freed. */
+    void onOpened(Publisher publisher) {
+        List<Publisher> present = holders.computeIfAbsent(publisher.client(), _ -> new ArrayList<>(1));
+        if (!present.isEmpty() && !(publisher.window.twin && present.getFirst().window.twin)) {
+            present.forEach(displaced -> displaced.onDisplaced(publisher.lastSequenced()));
+            present.clear();
+        }
+        present.add(publisher);
+        onOpened.accept(publisher.holder(0));
+    }
+
+    /** Ends those that an opening on another connection has displaced. */
+    void onOpenedElsewhere(Holder newer) {
+        for (Publisher publisher : holders.getOrDefault(newer.client(), List.of())) {
+            publisher.holder(0).endedBy(newer).ifPresent(publisher::end);
+        }
     }
 
     void removeSpent() {
@@ -46,7 +63,10 @@ final class PublisherTable {
             if (publisher.isSpent()) {
                 byKey.set(publisher.key, null);
                 freeKeys.addInt(publisher.key);
-                holders.remove(publisher.client(), publisher);
+                List<Publisher> present = holders.get(publisher.client());
+                if (present != null && present.remove(publisher) && present.isEmpty()) {
+                    holders.remove(publisher.client());
+                }
                 publisher.key = Publisher.NO_KEY;
             }
         }
