@@ -10,4 +10,4 @@
 
 **Test.** `ResumeTest.holderOfAnotherStreamDisplacesNobodyThoughAllElseIsEqual`, and `CGatewayIT.gatewayAndTwinOfAnEarlierStreamEndThoughTheirRelayKnowsOnlyTheNewOne`.
 
-**Cost.** `Holder` has one more component, and keeps its old constructor. A holder that 0.3.0 saved, and a program with its C library, name no stream.
+**Cost.** `Holder` has one more component, and keeps its old constructor. A holder that 0.3.0 made names no stream. [wrong-1318](wrong-1318-a-java-twin-resumed-in-another-stream.md) covers programs that save only that release's fields.

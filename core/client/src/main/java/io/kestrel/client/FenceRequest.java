@@ -1,7 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.log.Ring;
-import io.kestrel.log.StreamId;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
@@ -111,7 +110,7 @@ final class FenceRequest {
 
     /** Whether the cluster has been formatted again since that holder. */
     boolean expectsOtherStream(long presentStreamId) {
-        return expected != null && StreamId.differ(expected.streamId(), presentStreamId);
+        return expected != null && expected.isOfOtherStreamThan(presentStreamId);
     }
 
     /** Whether that ticket lacks a fence of the expected holder. An ID is freed only if it has never had a message. */

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.HolderQuery;
+import io.kestrel.transport.Open;
 import java.util.Optional;
 
 /**
@@ -11,7 +12,8 @@ import java.util.Optional;
  *
  * @param history the ID of the cluster's history, which each accepted loss changes
  * @param generation rises with each opening of the ID, and is not used twice in a history; 0 if the cluster has no record of it
- * @param resumeCode what a gateway and its resumptions have in common; 0 for twins
+ * @param resumeCode what a gateway and its resumptions have in common. For twins it is a hash of their stream's ID, so that a program which
+ *     saves only what release 0.3.0 had cannot resume them in another stream; that release has 0.
  * @param lastSequenced the client's last number in the stream
  * @param askedNs when the question was asked, by this process's monotonic clock. Only a take-over uses it.
  * @param predatesRaise whether the cluster's version was still below 9. Until then a revocation may free an ID that has had no message
@@ -49,6 +51,15 @@ public record Holder(
         return kind == HolderQuery.Kind.TWINS;
     }
 
+    /** The resume code of twins. It is 0 only if the stream is unknown. */
+    static int twinsCode(long streamId) {
+        return streamId == StreamId.UNKNOWN ? 0 : 1 + Math.floorMod(streamId, (1 << Open.RESUME_CODE_BITS) - 1);
+    }
+
+    boolean isOfOtherStreamThan(long otherId) {
+        return StreamId.differ(streamId, otherId) || (isTwins() && StreamId.differ(resumeCode, twinsCode(otherId)));
+    }
+
     /** How this holder has ended, if that one's opening has displaced it. One of the two must be no twin. */
     Optional<Failure> endedBy(Holder other) {
         boolean isLater = other.history == history ? other.generation > generation : other.history > history;
@@ -64,7 +75,9 @@ public record Holder(
                 HolderQuery.kind(answer),
                 history,
                 HolderQuery.generation(answer),
-                HolderQuery.resumeCode(answer),
+                HolderQuery.kind(answer) == HolderQuery.Kind.TWINS
+                        ? twinsCode(streamId)
+                        : HolderQuery.resumeCode(answer),
                 0,
                 askedNs,
                 (answer & HolderQuery.RAISED) == 0,

@@ -134,7 +134,7 @@ public final class Publisher {
                 window.twin ? HolderQuery.Kind.TWINS : lone,
                 openedInHistory,
                 opening.generation,
-                window.twin ? 0 : opening.ownCode,
+                window.twin ? Holder.twinsCode(opening.streamId) : opening.ownCode,
                 lastSequenced(),
                 nowNs,
                 opening.predatesRaise,

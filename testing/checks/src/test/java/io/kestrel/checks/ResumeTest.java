@@ -14,6 +14,7 @@ import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.log.Counter;
 import io.kestrel.transport.Impairment;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -154,6 +155,21 @@ class ResumeTest {
         assertThat(second.publish(stale, "stale"))
                 .isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.OTHER_STREAM.reason()));
         assertThat(second.publish(second.client.resume(own), "two")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void twinsHolderThatWasSavedWithoutItsStreamJoinsNoTwinsOfAnother() {
+        foundAt(10);
+        Holder own = first.awaitOpen(first.client.twin(2)).holder();
+        IntFunction<Caller> withCode = code ->
+                second.client.resumeFor(new Holder(2, own.kind(), 0, own.generation(), code, 0, 0, false), NONCE);
+
+        assertThat(second.publish(withCode.apply(own.resumeCode() + 1), 1, "stale"))
+                .isEqualTo(new Outcome.Unknown(1, Failure.OTHER_STREAM.reason()));
+        assertThat(own.resumeCode()).isPositive();
+        assertThat(second.publish(withCode.apply(own.resumeCode()), 1, "one")).isInstanceOf(Outcome.Sequenced.class);
+        // As release 0.3.0 made it.
+        assertThat(second.publish(withCode.apply(0), 2, "two")).isInstanceOf(Outcome.Sequenced.class);
     }
 
     /** Returns the holder of a gateway that has published one message. */
