@@ -1,27 +1,19 @@
 package io.kestrel.cli.process;
 
 import io.kestrel.client.KestrelException;
-import io.kestrel.log.os.LibcFunction;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import org.agrona.ExpandableArrayBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Standard output for verbs that print millions of lines: bytes in a buffer, and a failure that is not swallowed. */
 public final class Stdout {
     private static final int FLUSH_BYTES = 64 << 10;
-    private static final int STDOUT = 1;
-    /** A {@code struct pollfd}, which starts with the descriptor. */
-    private static final int POLL_BYTES = 8;
-
-    private static final LibcFunction POLL = LibcFunction.named("poll");
 
     private final OutputStream out;
     private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(2 * FLUSH_BYTES);
-    private final UnsafeBuffer pollRequest = new UnsafeBuffer(ByteBuffer.allocateDirect(POLL_BYTES));
+    private final StdoutReader reader = new StdoutReader();
     private int length;
     private boolean abandoned;
 
@@ -83,10 +75,9 @@ public final class Stdout {
         return abandoned;
     }
 
-    /** Asks the system, so that it shows even with nothing to write. With no events requested, only errors count. */
+    /** As {@link #isAbandoned}, but it asks the system. */
     public boolean checkAbandoned() {
-        pollRequest.putInt(0, STDOUT);
-        abandoned |= POLL.call(pollRequest.addressOffset(), 1, 0) > 0;
+        abandoned |= reader.hasLeft();
         return abandoned;
     }
 }

@@ -68,7 +68,7 @@ public final class Termination {
 
     /** A command whose output could not be written has failed, unless the reader of its pipe simply left. */
     public static void exit(int code) {
-        boolean isOutputLost = System.out.checkError() && code == 0 && !new Stdout().checkAbandoned();
+        boolean isOutputLost = System.out.checkError() && code == 0 && !new StdoutReader().hasLeft();
         if (isOutputLost) {
             Errors.say("Cannot write the output, though the command has done its work; redirect it elsewhere.");
         }
