@@ -46,6 +46,7 @@ final class Trial implements AutoCloseable {
         Settings settings = venue.cluster.settings();
         boolean expires = settings.expireBySize() || settings.retentionNs() < TimeUnit.DAYS.toNanos(1);
         diary.write(new Event.Began(startNs, System.currentTimeMillis(), Venue.TIMEOUT_NS, expires, firstClient > 0));
+        diary.write(new Event.Keeps(startNs, keptBytes(settings), settings.retentionNs()));
         watch = new Watch(venue);
         gateways = new Gateways(venue, firstClient, perSecond, seed);
         audience = new Audience(venue, seed, PATIENCE_NS);
@@ -109,6 +110,15 @@ final class Trial implements AutoCloseable {
     Stuck stuck(int promise, String text) {
         write(new Event.Breach(System.nanoTime(), promise, text + "; the nodes say " + watch.latest()));
         return new Stuck();
+    }
+
+    /** A budget also pays for spares, for an uncommitted tail, and for the partly used segment at each end. Without one, the disks decide. */
+    private static long keptBytes(Settings settings) {
+        if (!settings.expireBySize() || settings.cold().exists()) {
+            return Long.MAX_VALUE;
+        }
+        long otherBytes = settings.geometry().bytesOf(settings.spareSegments() + settings.terms() + 2);
+        return settings.diskBudgetBytes() == Long.MAX_VALUE ? 0 : settings.diskBudgetBytes() - otherBytes;
     }
 
     /** Stops the publishers and replays the whole stream from each node. Returns where it ends. */

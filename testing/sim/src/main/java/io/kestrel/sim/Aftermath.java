@@ -1,5 +1,6 @@
 package io.kestrel.sim;
 
+import java.util.function.Predicate;
 import static io.kestrel.sim.world.World.SECOND;
 
 import io.kestrel.client.Publisher;
@@ -68,13 +69,26 @@ final class Aftermath {
             others.forEach(other -> halfConnect(other, faults));
         }
         chosen.forEach(Member::start);
-        requirePublishing();
-        Reader reader = Reader.start(venue, connectedHost(), From.START, Subscriber.Options.DEFAULTS);
+        // A reader from the start, and a retry of an old number, rightly wait for a member that may keep more.
+        boolean lacksAKeeper = others.stream().anyMatch(venue.budgets::keepsMore);
+        requirePublishing(gateway -> !lacksAKeeper || gateway.equals(probe));
+        // Gateways that can finish are given time to, lest they make the reader's place expire.
+        venue.world.runUntil(() -> venue.gateways.stream().allMatch(Gateway::isFinished), LIMIT_NS);
+        From from = lacksAKeeper ? firstThatAllKeep() : From.START;
+        Reader reader = Reader.start(venue, connectedHost(), from, Subscriber.Options.DEFAULTS);
         new Homecoming(venue, "a bare majority has served a replay", reader::equals).require(LIMIT_NS);
         reader.program.kill();
         faults.heal();
         someAreHalfConnected = false;
         venue.world.mark(Mark.BARE_MAJORITY_SERVED);
+    }
+
+    private From firstThatAllKeep() {
+        return venue.chronicle.entries().stream()
+                .filter(entry -> entry.position() >= venue.chronicle.keptFrom())
+                .findFirst()
+                .map(entry -> From.position(entry.position()))
+                .orElse(From.LIVE);
     }
 
     /** With everything running again, everybody finishes and every disk is whole. */
@@ -84,7 +98,7 @@ final class Aftermath {
                 .filter(former -> !venue.reportedGone.contains(former))
                 .forEach(Member::start);
         venue.startRelays();
-        requirePublishing();
+        requirePublishing(_ -> true);
         venue.await(
                 "every node is in good standing",
                 LIMIT_NS,
@@ -98,6 +112,10 @@ final class Aftermath {
         venue.await("a leader is confirmed", LIMIT_NS, () -> !operator.isAlive());
         new Homecoming(venue, "every subscriber is at the end", _ -> true).require(LIMIT_NS);
         for (Member member : venue.members) {
+            if (member.mayHaveLostALastCopy() && member.holder.isFaulty()) {
+                venue.await(member + " has what every member keeps", LIMIT_NS, member::hasWhatEveryMemberKeeps);
+                continue;
+            }
             venue.await(member + " has the whole stream", LIMIT_NS, () -> member.firstLacking(Long.MAX_VALUE) < 0);
             venue.await(member + " has sealed it", LIMIT_NS, () -> venue.chronicle.isSealedOn(member.holder));
         }
@@ -212,14 +230,14 @@ final class Aftermath {
     }
 
     /** A new client joins those that are there, because all of them may have been fenced. */
-    private void requirePublishing() {
+    private void requirePublishing(Predicate<Gateway> isAwaited) {
         startProbe();
         venue.gateways.forEach(Gateway::finish);
         venue.await("every publisher has finished", LIMIT_NS, () -> {
             if (probe.desks.getFirst().state() == Publisher.State.REFUSED) {
                 throw new Violation("a new client was turned away after the faults had stopped");
             }
-            return probe.acknowledged() > 0 && venue.gateways.stream().allMatch(Gateway::isFinished);
+            return probe.acknowledged() > 0 && venue.gateways.stream().filter(isAwaited).allMatch(Gateway::isFinished);
         });
     }
 

@@ -63,6 +63,9 @@ final class Member {
     /** Its disk has healed once it has all of the stream up to here. */
     private long damagedEnd;
 
+    private boolean hasEverBeenDamaged;
+    private long firstStandingNs = Long.MAX_VALUE;
+
     /** It stays faulty while any of these holds, or until its next process starts. */
     private final List<BooleanSupplier> defects = new ArrayList<>();
 
@@ -121,7 +124,7 @@ final class Member {
         Store store = venue.connectStores(program);
         if (program.execute(() -> node = new Node(
                 program.host(),
-                ownCluster != null ? ownCluster : clusterFile,
+                ownCluster != null ? ownCluster : venue.budgets.fileOf(this, clusterFile),
                 venue.keyChanges.keyForNextStart(),
                 id,
                 disk,
@@ -228,6 +231,7 @@ final class Member {
     /** To be called just before the disk is damaged, at positions before that one. */
     void willBeDamaged(long before, boolean needsRestart) {
         holder.willBeDamaged();
+        hasEverBeenDamaged = true;
         damagedEnd = Math.max(damagedEnd, before);
         if (needsRestart) {
             isFaultyWhile(() -> true);
@@ -264,6 +268,20 @@ final class Member {
     /** The first position before {@code end} that it says it has, or that must be kept, but that its disk lacks. */
     long firstLacking(long end) {
         return state == null ? 0 : venue.chronicle.firstLacking(holder, state.oldest(), end);
+    }
+
+    boolean hasWhatEveryMemberKeeps() {
+        return state != null && venue.chronicle.firstLacking(holder, venue.chronicle.keptFrom(), Long.MAX_VALUE) < 0;
+    }
+
+    /** Nobody can repair what it alone has kept. */
+    boolean mayHaveLostALastCopy() {
+        return hasEverBeenDamaged && venue.budgets.keepsMore(this);
+    }
+
+    /** Since when it has been in good standing, in any of its lives; or the greatest number. */
+    long firstStandingNs() {
+        return firstStandingNs;
     }
 
     boolean isRunning() {
@@ -368,6 +386,7 @@ final class Member {
         if (state.role() == NodeState.Role.RECOVERING) {
             standing.onDisclaimed();
         } else if (standing.onClaimed()) {
+            firstStandingNs = Math.min(firstStandingNs, world.nowNs());
             venue.announce(Moment.GAINED_STANDING, this);
         }
     }

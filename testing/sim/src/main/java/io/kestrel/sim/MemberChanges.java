@@ -20,6 +20,9 @@ final class MemberChanges {
     /** The property sim.memberChanges sets another share, such as 1 to search for bugs in these changes alone. See journal/members.md. */
     private static final double SHARE_OF_RUNS = Double.parseDouble(System.getProperty("sim.memberChanges", "0.2"));
 
+    /** Of the runs with unequal {@link Budgets}. */
+    private static final double SHARE_WITH_A_STANDBY = 0.6;
+
     private static final long PATIENCE_NS = 150 * World.MS;
 
     private static final int KEPT_FORMER_MEMBERS = 2;
@@ -37,6 +40,9 @@ final class MemberChanges {
 
     void startInSomeRuns() {
         isActive = random.chance(SHARE_OF_RUNS);
+        if (venue.budgets.areUnequal() && random.chance(SHARE_WITH_A_STANDBY)) {
+            ask(addition());
+        }
         askForNext();
     }
 

@@ -65,7 +65,9 @@ abstract class Reader extends Actor {
             options = new Subscriber.Options(Via.AUTO, venue.cluster.relays().subList(0, 1))
                     .with(Filter.topic(picking.nextInt(Entry.TOPICS)).orClient(picking.nextInt(100)));
         }
-        return venue.world.stream("whether a reader is a group").chance(0.3)
+        // A group that is tied to a node which keeps less takes twice as long as a lone reader to say so, which is longer than a run waits.
+        boolean mayBeGroup = options.feeds().isEmpty() || !venue.budgets.areUnequal();
+        return venue.world.stream("whether a reader is a group").chance(0.3) && mayBeGroup
                 ? new ReaderGroup(venue, host, from, options).run(options)
                 : start(venue, host, from, options);
     }
@@ -141,13 +143,13 @@ abstract class Reader extends Actor {
         return namedFeeds.size() == 1 && venue.memberAt(namedFeeds.getFirst()) == member;
     }
 
-    /** Whether its one node has let go of a part of the stream that a running voter still keeps. */
+    /** Whether its one node has let go of a part of the stream that a running voter, or a standby with a greater budget, still keeps. */
     private boolean isTiedToANodeThatKeepsLess() {
         List<Member> running = venue.members.stream()
                 .filter(member -> member.isRunning() && member.state() != null)
                 .toList();
         long keptFrom = running.stream()
-                .filter(member -> venue.lists.committed().isVoter(member.id))
+                .filter(member -> venue.lists.committed().isVoter(member.id) || venue.budgets.keepsMore(member))
                 .mapToLong(member -> member.state().oldest())
                 .reduce(Long.MAX_VALUE, Math::min);
         return !venue.plan.settings().cold().exists()
@@ -158,7 +160,7 @@ abstract class Reader extends Actor {
     /** Fails the run unless that reader was right to give up. */
     final void checkError(KestrelException error, Reading check, boolean isLocated, long position) {
         if (!isKeptToRemovedNode() || !error.getMessage().contains("has left the cluster")) {
-            check.onError(error, isLocated, position, isTiedToANodeThatKeepsLess());
+            check.onError(error, isLocated, position, isTiedToANodeThatKeepsLess() || venue.members.stream().anyMatch(Member::mayHaveLostALastCopy));
         }
     }
 

@@ -59,6 +59,7 @@ final class Venue {
     final StoreRot storeRot;
     final Key nodeKey;
     final KeyChanges keyChanges;
+    final Budgets budgets;
 
     /** Those of the latest committed list, in the order of their IDs. */
     final List<Member> members = new CopyOnWriteArrayList<>();
@@ -95,10 +96,12 @@ final class Venue {
         this(world, plan, false);
     }
 
-    Venue(World world, Plan plan, boolean mayChangeKeys) {
+    /** @param isRandom no script gives orders to expire, or changes settings or keys */
+    Venue(World world, Plan plan, boolean isRandom) {
         this.world = world;
-        this.keyChanges = new KeyChanges(this, mayChangeKeys);
+        this.keyChanges = new KeyChanges(this, isRandom);
         this.plan = plan;
+        this.budgets = new Budgets(this, isRandom);
         this.fabric = new Fabric(world, plan.networkLatencyNs());
         this.buckets = IntStream.range(
                         0, Math.max(1, plan.settings().cold().stores().size()))
@@ -133,6 +136,9 @@ final class Venue {
                 new Clocks(world, hosts, lists),
                 plan.settings().segmentBytes(),
                 plan::keptFrom);
+        if (isRandom) {
+            chronicle.setOwedFrom(this::owedFrom);
+        }
         this.commits = new CommitHistory(world, chronicle, members::size);
         this.history = new History(world, chronicle);
         this.wiretap = new Wiretap(this);
@@ -147,6 +153,14 @@ final class Venue {
         members.forEach(Member::start);
         startRelays();
         audit();
+    }
+
+    private long owedFrom() {
+        return plan.retention() == Plan.Retention.EXPIRE_BY_AGE
+                ? chronicle
+                        .ages()
+                        .firstUnfinishedAt(world.nowNs() - plan.settings().retentionNs())
+                : budgets.owedFrom();
     }
 
     /** Null without a cold tier. */

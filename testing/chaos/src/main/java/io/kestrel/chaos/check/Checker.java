@@ -16,6 +16,7 @@ public final class Checker {
     private final Verdict verdict = new Verdict();
     private final Canon canon = new Canon(verdict);
     private final Publishing publishing = new Publishing(verdict, canon);
+    private final Expiring expiring = new Expiring(verdict, canon, publishing);
     private final Timeline timeline = new Timeline(verdict, canon, publishing);
     private final List<Reading> readings = new ArrayList<>();
     private final Map<Long, Event.Stored> segments = new HashMap<>();
@@ -38,7 +39,11 @@ public final class Checker {
 
     private void add(String file, Event event) {
         switch (event) {
-            case Event.Began began -> run = began;
+            case Event.Began began -> {
+                run = began;
+                expiring.add(began);
+            }
+            case Event.Keeps keeps -> expiring.add(keeps);
             case Event.Ended _ -> ended = true;
             case Event.Opening _,
                     Event.Opened _,
@@ -73,8 +78,8 @@ public final class Checker {
     private Verdict conclude() {
         canon.check(run.expires() && run.shared() ? TimeUnit.MILLISECONDS.toNanos(run.wallMs()) : Long.MIN_VALUE);
         verdict.require(ended && !canon.messages().isEmpty(), 5, "the run does some work, and ends", run);
-        publishing.check(run);
-        readings.forEach(reading -> reading.check(canon, publishing, run));
+        publishing.check(run, expiring);
+        readings.forEach(reading -> reading.check(canon, publishing, run, expiring));
         timeline.check();
         return verdict;
     }

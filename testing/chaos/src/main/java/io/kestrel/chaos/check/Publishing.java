@@ -88,7 +88,7 @@ final class Publishing {
                 .orElse(Long.MIN_VALUE);
     }
 
-    void check(Event.Began run) {
+    void check(Event.Began run, Expiring expiring) {
         for (Delivered message : canon.messages()) {
             Event.OutputDue due = outputs.get(new Name(message.client(), message.seq()));
             if (due != null) {
@@ -107,7 +107,7 @@ final class Publishing {
             }
         }
         tenures().forEach(this::checkOpening);
-        tenures().flatMap(tenure -> tenure.attempts.stream()).forEach(attempt -> checkOutcome(attempt, run));
+        tenures().flatMap(tenure -> tenure.attempts.stream()).forEach(attempt -> checkOutcome(attempt, run, expiring));
     }
 
     private void answer(Tenure tenure, long seq, Event outcome) {
@@ -155,7 +155,7 @@ final class Publishing {
         }
     }
 
-    private void checkOutcome(Attempt attempt, Event.Began run) {
+    private void checkOutcome(Attempt attempt, Event.Began run, Expiring expiring) {
         if (attempt.outcome == null) {
             verdict.count("offers of killed publishers left open", 1);
             return;
@@ -171,6 +171,9 @@ final class Publishing {
             verdict.require(failed.failure() != Failure.MISSING, 3, "what has not expired is found", attempt);
             if (failed.failure() == Failure.EXPIRED) {
                 verdict.require(run.expires() && message != null, 3, "only what was sequenced expires", attempt);
+                if (message != null) {
+                    expiring.requireDue(message, failed.atNs(), attempt);
+                }
             }
         } else if (attempt.outcome instanceof Event.Acked ack) {
             verdict.count(ack.duplicate() ? "answers: sequenced before" : "answers: sequenced", 1);

@@ -2,6 +2,7 @@ package io.kestrel.chaos.check;
 
 import io.kestrel.chaos.history.Event;
 import io.kestrel.chaos.history.Event.Delivered;
+import io.kestrel.log.From;
 
 /** Holds one subscriber's deliveries against the stream. They agree in content already, by {@link Canon#add}. */
 final class Reading {
@@ -53,15 +54,24 @@ final class Reading {
         }
     }
 
-    void check(Canon canon, Publishing publishing, Event.Began run) {
+    void check(Canon canon, Publishing publishing, Event.Began run, Expiring expiring) {
         verdict.count("subscribers", 1);
         verdict.count("deliveries", deliveries);
         verdict.require(!owedWarning, 4, "a subscriber that falls behind is told", this);
         if (first != null) {
-            checkStart(canon, publishing, run);
+            checkStart(canon, publishing, run, expiring);
         }
-        if (left == null || (run.expires() && left.owed() == 0 && left.error().contains("expired"))) {
+        if (left == null) {
             return;
+        }
+        if (run.expires() && left.error().contains("expired")) {
+            Delivered needed = firstNeeded(canon);
+            if (needed != null) {
+                expiring.requireDue(needed, left.atNs(), this);
+            }
+            if (left.owed() == 0) {
+                return;
+            }
         }
         verdict.require(left.error().isEmpty(), 2, "a place in the stream can be read", this, left);
         verdict.require(left.reached() >= left.owed(), 2, "a subscriber reaches the end", this, left);
@@ -70,7 +80,18 @@ final class Reading {
         verdict.require(!skipped, 2, "a subscriber gets all that it passes", this, last, left);
     }
 
-    private void checkStart(Canon canon, Publishing publishing, Event.Began run) {
+    /** A message that must have expired if its place has; null if the record does not show. */
+    private Delivered firstNeeded(Canon canon) {
+        return last != null
+                ? last
+                : switch (start.kind()) {
+                    case POSITION -> canon.first(message -> message.nextPosition() >= start.value());
+                    case NUMBER -> canon.first(message -> message.number() >= start.value());
+                    case START, TIME, LIVE, SEQ -> null;
+                };
+    }
+
+    private void checkStart(Canon canon, Publishing publishing, Event.Began run, Expiring expiring) {
         Delivered before = canon.first(message -> message.number() >= first.number() - 1);
         boolean noneBefore = before.number() == first.number();
         boolean right = switch (start.kind()) {
@@ -83,6 +104,11 @@ final class Reading {
             case SEQ -> throw new IllegalStateException("no subscriber of a trial starts at a client's number");
         };
         verdict.require(right, 2, "a subscriber starts where it asked to", this, before, first);
+        boolean hasPassedOver =
+                start.kind() == From.Kind.START || (start.kind() == From.Kind.TIME && before.timeNs() >= start.value());
+        if (hasPassedOver && !noneBefore) {
+            expiring.requireDue(before, first.atNs(), this);
+        }
     }
 
     @Override

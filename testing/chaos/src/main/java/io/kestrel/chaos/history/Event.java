@@ -25,6 +25,9 @@ public sealed interface Event {
      */
     record Began(long atNs, long wallMs, long timeoutNs, boolean expires, boolean shared) implements Event {}
 
+    /** By its settings, the cluster keeps a message until so many bytes follow it, or until it is so old. */
+    record Keeps(long atNs, long bytes, long ageNs) implements Event {}
+
     /** Without it, the record was cut short. */
     record Ended(long atNs) implements Event {}
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** One honest record, and for each rule a small change to it that the checker must notice. */
@@ -166,6 +167,23 @@ class CheckerTest {
         assertThat(check(expired.replace("EXPIRED", "MISSING")).violations())
                 .extracting(Verdict.Violation::rule)
                 .containsExactly("what has not expired is found");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Acked 42 0 1 100 true, Failed 42 0 1 EXPIRED",
+        "Left 53 400 0 -, Left 53 400 0 expired",
+        "replay Delivered 311 .*\\n.*\\n, ''"
+    })
+    void onlyWhatIsBeyondTheBudgetOrTheRetentionMayBeCalledExpired(String honest, String told) throws IOException {
+        String record = HONEST.replace("1000 false false", "1000 true false").replaceFirst(honest, told)
+                + "other Subscribed 1 NUMBER 1 any\nother Delivered 311 1 100 200 7 1 1000 701\n";
+
+        assertThat(check(record + "trial Keeps 0 1000 9000000000\n").violations())
+                .extracting(Verdict.Violation::rule)
+                .containsExactly("only what is due expires");
+        assertThat(check("trial Keeps 0 100 9000000000\n").violations()).isEmpty();
+        assertThat(check("trial Keeps 0 1000 1\n").violations()).isEmpty();
     }
 
     @Test

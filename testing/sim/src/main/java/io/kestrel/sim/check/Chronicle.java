@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -39,6 +40,8 @@ public final class Chronicle {
     private final Events events = new Events();
     private final ShutOuts shutOuts = new ShutOuts();
     private final Fences fences = new Fences(this);
+    private final Ages ages;
+    private LongSupplier owedFrom = () -> Long.MAX_VALUE;
     private Consumer<Entry> listener = entry -> {};
 
     /** @param keptFrom given the stream's end, the position from which the settings let nothing expire */
@@ -55,6 +58,7 @@ public final class Chronicle {
         this.clocks = clocks;
         this.segmentBytes = segmentBytes;
         this.keptFrom = keptFrom;
+        this.ages = new Ages(segmentBytes);
     }
 
     public long end() {
@@ -84,7 +88,21 @@ public final class Chronicle {
         return byClient.computeIfAbsent(client, absent -> new ArrayList<>());
     }
 
-    /** Nothing from here on may have expired. */
+    public Ages ages() {
+        return ages;
+    }
+
+    /** Gives what some member must still keep, for its budget or for the messages' age. */
+    public void setOwedFrom(LongSupplier position) {
+        owedFrom = position;
+    }
+
+    /** Nobody may be told that anything from here on has expired. */
+    long owedFrom() {
+        return Math.min(keptFrom(), owedFrom.getAsLong());
+    }
+
+    /** No node may have let go of anything from here on. */
     public long keptFrom() {
         return keptFrom.applyAsLong(end());
     }

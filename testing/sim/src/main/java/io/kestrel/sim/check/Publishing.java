@@ -112,6 +112,9 @@ public final class Publishing implements Publisher.Listener {
         if (offer.wasSequencedBefore && !duplicate) {
             throw new Violation("%s was not told that %s is a duplicate", this, entry);
         }
+        if (!duplicate && !twin) {
+            chronicle.ages().onSequenced(position, offer.atNs);
+        }
         acknowledged++;
         lastFailure = null;
         world.mark(duplicate ? Mark.ACKNOWLEDGED_AS_DUPLICATE : Mark.ACKNOWLEDGED);
@@ -130,7 +133,7 @@ public final class Publishing implements Publisher.Listener {
         }
         if (failure == Failure.EXPIRED || failure == Failure.MISSING) {
             Entry entry = chronicle.claim(client, seq, this);
-            if (entry.position() >= chronicle.keptFrom()) {
+            if (entry.position() >= (failure == Failure.EXPIRED ? chronicle.owedFrom() : chronicle.keptFrom())) {
                 throw new Violation("%s was told that %s has expired, but it must be kept", this, entry);
             }
         }

@@ -116,9 +116,9 @@ public final class Reading implements Subscriber.Handler {
 
     /**
      * Subscribers start only at places that exist, so the one reason to give up is a place that nodes may let go. That place has expired, unless a
-     * node that the reader cannot use still keeps it; then it is missing, as docs/internals/archive.md says.
+     * node that the reader cannot use still keeps it, or its last copy is damaged; then it is missing, as docs/internals/archive.md says.
      */
-    public void onError(KestrelException error, boolean located, long position, boolean isTiedToANodeThatKeepsLess) {
+    public void onError(KestrelException error, boolean located, long position, boolean mayBeMissing) {
         long needed = located ? position : chronicle.keptFrom();
         if (!located
                 && from.kind() != From.Kind.LIVE
@@ -129,8 +129,11 @@ public final class Reading implements Subscriber.Handler {
             needed = from.value();
         }
         boolean isLetGo = error.getMessage().contains("expired")
-                || (isTiedToANodeThatKeepsLess && error.getMessage().contains("is missing"));
-        if (!isLetGo || needed >= chronicle.keptFrom()) {
+                || (mayBeMissing && error.getMessage().contains("is missing"));
+        boolean isOwed = error.getMessage().contains("is missing")
+                ? needed >= chronicle.keptFrom()
+                : needed >= chronicle.owedFrom();
+        if (!isLetGo || isOwed) {
             throw new Violation("%s needs position %d, and was told: %s", this, needed, error.getMessage());
         }
         world.mark(Mark.SUBSCRIBER_TOLD_EXPIRED);
@@ -144,13 +147,12 @@ public final class Reading implements Subscriber.Handler {
                     "%s starts at %d, before %s",
                     this, position, chronicle.entries().get(past - 1));
         }
+        long owedFrom = chronicle.owedFrom();
         next = switch (from.kind()) {
             case LIVE -> found;
             case POSITION, NUMBER, SEQ -> firstWanted();
             case START, TIME ->
-                Math.max(
-                        firstWanted(),
-                        Math.min(found, chronicle.firstEntry(e -> e.position() >= chronicle.keptFrom())));
+                Math.max(firstWanted(), Math.min(found, chronicle.firstEntry(e -> e.position() >= owedFrom)));
         };
     }
 
