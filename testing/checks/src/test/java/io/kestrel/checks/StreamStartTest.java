@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import io.kestrel.client.status.NodeState;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,6 +77,28 @@ class StreamStartTest extends UnequalDisksScenario {
         cluster.world.runFor(3 * SECOND);
 
         requireReaderToWaitFor(2, cluster.sites.getLast()::resume);
+    }
+
+    @Test
+    void returningNodeCopiesPastDamageInWhatOnlyTheLeaderKeeps() {
+        begin(new Disaster(1, 3, false));
+        Site small = cluster.sites.getFirst();
+        Site leader = cluster.sites.get(1);
+        Site returning = cluster.sites.getLast();
+        limitBySize(List.of(small));
+        publish(200);
+        returning.kill();
+        publish(1200);
+        leader.drive.folder().flipBit(Segments.name(8L * SEGMENT_BYTES), 100, 3);
+        while (!leader.is(NodeState.Role.LEADER)) {
+            small.start(fileWith(smallDisk()), StartMode.NORMAL);
+            cluster.world.runFor(SECOND);
+        }
+
+        returning.start();
+
+        cluster.await("it is level", () -> returning.state().durable() > writer.acknowledged.lastKey());
+        assertThat(returning.state().oldest()).isEqualTo(9L * SEGMENT_BYTES);
     }
 
     @Test
@@ -229,9 +252,13 @@ class StreamStartTest extends UnequalDisksScenario {
     }
 
     private void start(Site site, Settings settings) {
-        Cluster file = cluster.cluster;
-        site.start(new Cluster(file.id(), file.nodes(), file.relays(), settings), StartMode.NORMAL);
+        site.start(fileWith(settings), StartMode.NORMAL);
         cluster.awaitHealthy();
+    }
+
+    private Cluster fileWith(Settings settings) {
+        Cluster file = cluster.cluster;
+        return new Cluster(file.id(), file.nodes(), file.relays(), settings);
     }
 
     private Host tool() {

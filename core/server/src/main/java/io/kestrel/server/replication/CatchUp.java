@@ -63,12 +63,26 @@ final class CatchUp {
     private long progressNs;
     /** The log's end when a catch-up was found to get no further; negative if the last one was not. */
     private long stalledAt = -1;
+    /** As {@link #stalledAt}, if that was because the last copy of what comes next is damaged. */
+    private long holeAt = -1;
 
     CatchUp(NodeContext node, Replica replica, PeerArchives peers, Network network) {
         this.peers = peers;
         this.node = node;
         this.replica = replica;
         this.network = network;
+    }
+
+    /**
+     * The leader's oldest position, unless this log is held up by damage in the last copy of a later one. The copy then goes on after
+     * that segment, as a node that waited for it might never vote again.
+     */
+    long leaderSuppliesFrom(MatchDecoder match) {
+        return Math.max(match.oldest(), holeEnd());
+    }
+
+    private long holeEnd() {
+        return holeAt == replica.end() ? node.geometry().segmentStart(holeAt) + node.geometry().segmentBytes() : 0;
     }
 
     /**
@@ -85,7 +99,7 @@ final class CatchUp {
         boolean mayBeEarlier = match.oldest() > 0 && start > replica.end() && !peers.allMembersAnswer();
         listeningSinceNs = mayBeEarlier ? Math.min(listeningSinceNs, nowNs) : NEVER;
         long patienceNs = TICKS_TO_HEAR_PEERS * node.settings().backgroundTickNs();
-        return mayBeEarlier && nowNs - listeningSinceNs < patienceNs ? UNDECIDED : start;
+        return mayBeEarlier && nowNs - listeningSinceNs < patienceNs ? UNDECIDED : Math.max(start, holeEnd());
     }
 
     /** Where this node's log will start once it is level, if it has a budget under {@code expire_by_size}; or else 0. */
@@ -141,8 +155,12 @@ final class CatchUp {
         if (replica.end() > before || limit <= before) {
             progressNs = nowNs;
             stalledAt = -1;
+            holeAt = -1;
         } else if (nowNs - progressNs >= STALLED_NS) {
             stalledAt = before;
+            // What every voter is meant to keep is never skipped, as one that is down may have the only sound copy.
+            boolean isLetGo = !node.settings().cold().exists() && peers.furthest(ArchiveStatus::oldest) > before;
+            holeAt = isLetGo && upstream.diagnosis().isUnreadable() ? before : holeAt;
         }
         fullNs += isFull ? nowNs - polledNs : 0;
         isFull = upstream.received() >= limit;

@@ -110,11 +110,12 @@ final class LogMatcher {
         // Recovery believes its first segment to be committed, which is wrong if the disk lost the writes to it.
         boolean wasMisled = !replica.hasStanding() && shared < replica.commit();
         boolean isOfUse = !empty && !own.equals(LogEnd.EMPTY) && !wasMisled;
-        long start = isOfUse && shared >= match.oldest() ? match.oldest() : catchUp.freshStart(match, nowNs);
+        long oldest = catchUp.leaderSuppliesFrom(match);
+        long start = isOfUse && shared >= oldest ? oldest : catchUp.freshStart(match, nowNs);
         if (start == CatchUp.UNDECIDED) {
             return false;
         }
-        long supplied = Math.min(start, match.oldest());
+        long supplied = Math.min(start, oldest);
         boolean startsAfresh =
                 empty ? replica.end() < supplied || replica.end() > start : !isOfUse || shared < supplied;
         if (startsAfresh && replica.replicatedState.members().latest() != null && !voter.mayDropLogOnceSaved()) {
@@ -153,7 +154,7 @@ final class LogMatcher {
 
     /** Whether no peer has what this log needs next. */
     boolean isOvertaken(MatchDecoder match, long nowNs) {
-        return match.oldest() > replica.end() && catchUp.freshStart(match, nowNs) > replica.end() && take(match);
+        return catchUp.leaderSuppliesFrom(match) > replica.end() && catchUp.freshStart(match, nowNs) > replica.end() && take(match);
     }
 
     private void refuse(long differsFrom) {
