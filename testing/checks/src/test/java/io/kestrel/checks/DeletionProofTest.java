@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import io.kestrel.log.From;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -194,6 +195,63 @@ class DeletionProofTest extends ForkScenario {
             cluster.world.runFor(30 * SECOND);
         }
         assertThat(firstInStore()).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void lostIndexesWhoseObjectsAreThereHoldNothingUp(int count) {
+        begin(1, true);
+        publish(3600);
+        replaceDisks(3);
+        cluster.sites.forEach(site -> site.hold("disk-cold-scrub", 3600 * SECOND));
+        for (long segment = 20; segment < 20 + count; segment++) {
+            objects().remove(Index.name(segment * SEGMENT_BYTES));
+        }
+
+        expireBefore(40);
+
+        assertThat(firstInStore()).isEqualTo(40);
+    }
+
+    @Test
+    void gapHoldsUpNothingThatFollowsItAndWhatPrecedesItHasExpiredForReaders() {
+        begin(1, true);
+        publish(3600);
+        objects()
+                .subMap(Index.stem(20L * SEGMENT_BYTES), Index.stem(23L * SEGMENT_BYTES))
+                .clear();
+        replaceDisks(3);
+
+        expireBefore(40);
+        expireBefore(45);
+
+        assertThat(ColdScenario.segmentsIn(cluster.bucket))
+                .map(segment -> segment / SEGMENT_BYTES)
+                .containsSequence(18L, 19L, 45L);
+        for (Disaster.Reader reader : cluster.readersOnEveryPath(From.START)) {
+            cluster.await("it has begun", () -> !reader.delivered.isEmpty());
+            assertThat(reader.delivered.firstKey() / SEGMENT_BYTES).isEqualTo(45);
+        }
+    }
+
+    @Test
+    void nodeWithoutTheSealsOfALongGapTakesThemFromItsPeerWithoutDelayOrWarning() {
+        begin(1, true);
+        publish(3600);
+        objects()
+                .subMap(Index.stem(5L * SEGMENT_BYTES), Index.stem(38L * SEGMENT_BYTES))
+                .clear();
+        replaceDisks(2);
+        site(0).kill();
+        cluster.world.runFor(10 * SECOND);
+        site(0).start();
+        cluster.world.runFor(2 * SECOND);
+        assertThat(site(0).counter(Counter.UPLOAD_LEASE_HELD)).isZero();
+
+        expireBefore(40);
+
+        assertThat(firstInStore()).isEqualTo(40);
+        assertThat(cluster.trace).noneMatch(line -> line.contains("no seal ties it"));
     }
 
     /** The other side of the second test. Only the process that wrote the pieces still knows them. */

@@ -1,5 +1,9 @@
 package io.kestrel.archive.cold;
 
+import org.agrona.io.DirectBufferInputStream;
+import java.io.InputStream;
+import java.io.IOException;
+import com.github.luben.zstd.ZstdInputStream;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
 import io.kestrel.log.Geometry;
@@ -64,6 +68,24 @@ final class ObjectBuffer {
             hasher.add(stride, stride.capacity());
         }
         return hasher.finish().equals(index.imprint().digest());
+    }
+
+    /** The digest of what that object decompresses to, which takes no index; null unless that is as long as a segment. */
+    Hash digestOf(Store store, String name) {
+        int length = Math.max(0, store.get(name, 0, bytes(), bytes().capacity()));
+        hasher.reset();
+        try (InputStream in = new ZstdInputStream(new DirectBufferInputStream(bytes, 0, length))) {
+            byte[] part = new byte[geometry.strideBytes()];
+            for (int piece = 0; piece < Index.pieces(geometry); piece++) {
+                if (in.readNBytes(part, 0, part.length) < part.length) {
+                    return null;
+                }
+                hasher.add(new UnsafeBuffer(part), part.length);
+            }
+            return in.read() < 0 ? hasher.finish() : null;
+        } catch (IOException _) {
+            return null;
+        }
     }
 
     List<Hash> pieceHashes(Index index) {

@@ -54,6 +54,11 @@ public final class StoreReader {
         return store;
     }
 
+    /** The digest of the segment that the object of that name holds; null if that is missing or damaged. It reads the whole object. */
+    public Hash digestOf(String object) {
+        return shared.object.digestOf(store, object);
+    }
+
     /** How far the store says that the stream has expired; 0 if that record is missing or damaged. */
     public long recordedExpiry() {
         return recordedExpiry(store, shared.buffer, START_BYTES);

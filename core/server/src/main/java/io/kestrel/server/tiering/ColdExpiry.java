@@ -81,7 +81,8 @@ final class ColdExpiry extends ColdJob {
         parts.start.onStoreListed(onPeers);
         tier.setStillOwedFrom(stillOwedFrom(names, first));
         long limit = Math.min(oldest, peers.oldestOnVoters());
-        guard.runPinned(() -> hasDeleted = first < limit && expire(names, limit, oldest));
+        check.beginRound();
+        guard.runPinned(() -> hasDeleted = first < limit && (expire(names, limit, oldest) || expireAfterGap(limit, oldest)));
         if (first != Long.MAX_VALUE && node.isVoter()) {
             // The store may have been full at the deletion, or been set up after something had expired.
             stored.forEach(copy -> copy.extendTo(Math.min(segments.expiry().end(), first)));
@@ -96,8 +97,8 @@ final class ColdExpiry extends ColdJob {
             tier.setSecondSegmentStart(ages.startOf(keptFrom + segmentBytes));
         }
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
-        boolean goesOn = check.takeIsUnfinished() || hasDeleted;
-        reviewDueNs = goesOn ? Long.MIN_VALUE : node.nowNs() + gapNs;
+        boolean goesOn = check.isUnfinished() || hasDeleted;
+        reviewDueNs = goesOn ? Long.MIN_VALUE : node.nowNs() + (check.awaitsPeers() ? Math.min(gapNs, retryNs(node)) : gapNs);
         return goesOn;
     }
 
@@ -152,6 +153,18 @@ final class ColdExpiry extends ColdJob {
             }
         }
         return count > 0;
+    }
+
+    /** What precedes a gap in the chain of seals must stay, but holds up nothing that follows the gap. */
+    private boolean expireAfterGap(long limit, long oldest) {
+        long from = check.provableFrom();
+        if (from < 0 || from >= limit) {
+            return false;
+        }
+        List<String> names = cold.store().list(Index.stem(from), NAMES_PER_SWEEP).stream()
+                .filter(name -> Index.segmentOf(name) >= from)
+                .toList();
+        return expire(names, limit, oldest);
     }
 
     /**

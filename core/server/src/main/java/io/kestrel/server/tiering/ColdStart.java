@@ -32,6 +32,11 @@ final class ColdStart extends ColdJob {
             // The record may have been lost with every disk, and the age of what is left then stands in for it.
             passGap(segments.expiry().end(), first, oldest);
         }
+        long lastExpired = Math.min(segments.expiry().end(), oldest) - segmentBytes;
+        if (first < lastExpired) {
+            // A locked segment stays with all that follows it, and can be replayed. What stays before a gap cannot, and has expired.
+            passGap(lastExpired, first, oldest);
+        }
         tier.setStart(start(first, oldest));
     }
 

@@ -1,5 +1,8 @@
 package io.kestrel.server.tiering;
 
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.concurrent.TimeUnit;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.cold.Index;
@@ -26,29 +29,64 @@ final class DeletionCheck {
     /** A walk pauses after so many links, for the thread's other work. A call to a store counts as a hundred. */
     private static final int LINKS_PER_STEP = 50_000;
 
+    /** At a gap, so many seals are asked of the peers at once. */
+    private static final int SEALS_ASKED_AHEAD = 128;
+
+    /** The peers answer for that many within half this time. */
+    private static final long PEERS_PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /** The longest run of segments without an index whose seals are made again from their objects. */
+    private static final int MAX_REMADE_LINKS = 256;
+
+    private static final int NAMES_OF_A_SEGMENT = 8;
+    private static final long NO_GAP = -1;
+
     private final ColdJob job;
 
     /** The heads of this log's chain, by the position that each reaches. */
     private final NavigableMap<Long, Hash> heads = new TreeMap<>();
 
+    /** By name, the digests of objects that have no index. */
+    private final Map<String, Hash> digests = new HashMap<>();
+
     private int linksLeft;
+
+    /** The chain reaches back to here, and has got no further since that time. */
+    private long gapEnd = NO_GAP;
+
+    private long gapSinceNs;
+    private boolean hasMetGap;
 
     DeletionCheck(ColdJob job) {
         this.job = job;
     }
 
-    /** Whether the last check was cut short, and can go on at once. */
-    boolean takeIsUnfinished() {
-        boolean isUnfinished = linksLeft < 0;
+    /** Forgets how the last check ended. */
+    void beginRound() {
         linksLeft = 0;
-        return isUnfinished;
+        hasMetGap = false;
+    }
+
+    /** Whether this round's check ended at a gap whose seals the peers may be about to supply. */
+    boolean awaitsPeers() {
+        return hasMetGap && job.node.nowNs() - gapSinceNs < PEERS_PATIENCE_NS;
+    }
+
+    /** If this round's check ended at a gap that nobody can close, where what can still be proved begins; or else a negative. */
+    long provableFrom() {
+        return hasMetGap && !awaitsPeers() ? gapEnd : NO_GAP;
+    }
+
+    /** Whether the last check was cut short, and can go on at once. */
+    boolean isUnfinished() {
+        return linksLeft < 0;
     }
 
     /** Whether what every store now has under those sorted names is of this log. If not, it warns. */
     boolean passes(List<String> due) {
         List<Long> segments = due.stream().map(Index::segmentOf).distinct().toList();
         long first = segments.getFirst();
-        heads.headMap(first).clear();
+        heads.headMap(first).keySet().removeIf(at -> at != gapEnd);
         linksLeft = LINKS_PER_STEP;
         for (StoreReader store : job.cold.copies()) {
             Map<Long, List<String>> listed = store.store().list(Index.stem(first), 2 * due.size()).stream()
@@ -95,13 +133,10 @@ final class DeletionCheck {
         for (Long at; (at = heads.ceilingKey(end)) != null && at > end && --linksLeft >= 0; ) {
             SegmentDigest link = linkTo(at - job.segmentBytes, heads.get(at));
             if (link == null) {
-                job.parts.digester.doubt(at - job.segmentBytes);
-                job.warnOfHold(
-                        Index.stem(end - job.segmentBytes),
-                        "no seal ties it to this log, as " + Index.name(at - job.segmentBytes) + " is missing or a"
-                                + " fork's; put that back, or move aside the objects before it once they have expired");
+                onGap(at, end);
                 return null;
             }
+            gapEnd = at == gapEnd ? NO_GAP : gapEnd;
             heads.put(link.segment(), link.previous());
             if (at > end + job.node.geometry().bytesOf(MILESTONE_LINKS)
                     && at / job.segmentBytes % MILESTONE_LINKS != 0) {
@@ -111,17 +146,77 @@ final class DeletionCheck {
         return heads.get(end);
     }
 
+    private void onGap(long at, long goal) {
+        hasMetGap = true;
+        linksLeft = 0;
+        if (at > gapEnd) {
+            gapEnd = at;
+            gapSinceNs = job.node.nowNs();
+        }
+        long missing = at - job.segmentBytes;
+        job.parts.digester.doubt(missing);
+        job.node
+                .geometry()
+                .segments(Math.max(goal, at - job.node.geometry().bytesOf(SEALS_ASKED_AHEAD)), missing)
+                .filter(segment -> job.catalog.get(segment) == null)
+                .forEach(job.parts.digester::doubt);
+        if (!awaitsPeers()) {
+            job.warnOfHold(
+                    Index.stem(goal - job.segmentBytes),
+                    "no seal ties it to this log, as " + Index.name(missing) + " is missing or a"
+                            + " fork's; put that back, or move aside the objects before it once they have expired");
+        }
+    }
+
     private SegmentDigest linkTo(long segment, Hash head) {
         SegmentDigest link = job.catalog.get(segment);
         for (var stores = job.cold.copies().iterator();
                 link == null || !link.head().equals(head); ) {
             if (!stores.hasNext()) {
-                return null;
+                link = remakeSeal(segment, MAX_REMADE_LINKS);
+                return link != null && link.head().equals(head) ? link : null;
             }
             linksLeft -= 100;
             link = sealIn(stores.next(), segment);
         }
         return link;
+    }
+
+    /**
+     * The seal that the segment's object and the seal before it make; null if either cannot be had. No link is skipped by this, as the
+     * result counts only if it has the head that the chain demands.
+     */
+    private SegmentDigest remakeSeal(long segment, int linksAllowed) {
+        Hash digest = linksAllowed == 0 ? null : digestOfObject(segment);
+        if (digest == null) {
+            return null;
+        }
+        long end = segment + job.segmentBytes;
+        if (segment == 0) {
+            return new SegmentDigest(segment, end, Hash.ORIGIN, digest);
+        }
+        SegmentDigest before = job.cold.copies().stream()
+                .map(store -> sealIn(store, segment - job.segmentBytes))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseGet(() -> remakeSeal(segment - job.segmentBytes, linksAllowed - 1));
+        return before == null ? null : new SegmentDigest(segment, end, before.head(), digest);
+    }
+
+    private Hash digestOfObject(long segment) {
+        if (digests.size() > 2 * MAX_REMADE_LINKS) {
+            digests.clear();
+        }
+        for (StoreReader store : job.cold.copies()) {
+            linksLeft -= 100;
+            for (String name : store.store().list(Index.stem(segment), NAMES_OF_A_SEGMENT)) {
+                boolean isObject = Index.segmentOf(name) == segment && name.endsWith(Index.OBJECT_SUFFIX);
+                if (isObject && digests.computeIfAbsent(name, store::digestOf) != null) {
+                    return digests.get(name);
+                }
+            }
+        }
+        return null;
     }
 
     /** As in the scrub, an index counts as damaged if it twice cannot be read, though its store answers a listing each time. */
