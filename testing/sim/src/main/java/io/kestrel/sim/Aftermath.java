@@ -119,6 +119,9 @@ final class Aftermath {
             venue.await(member + " has the whole stream", LIMIT_NS, () -> member.firstLacking(Long.MAX_VALUE) < 0);
             venue.await(member + " has sealed it", LIMIT_NS, () -> venue.chronicle.isSealedOn(member.holder));
         }
+        if (venue.budgets.areUnequal()) {
+            venue.await("the log's start has passed nothing that a member keeps", LIMIT_NS, () -> !venue.chronicle.hasLoggedStartPassedWhatIsOwed());
+        }
         if (venue.plan.settings().cold().exists()) {
             venue.await("the cold tier has it", LIMIT_NS, venue.chronicle::isOffloaded);
             venue.storeRot.end();

@@ -25,6 +25,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * majority of disks hold, synced, at that very moment. It never shrinks, so whatever is lost or moved shows.
  */
 public final class Chronicle {
+    private static final int START_IN_EXPIRY_RECORD = 2 * Long.BYTES;
+
     /** By node ID. */
     private final Map<Integer, Holder> disks;
 
@@ -41,6 +43,7 @@ public final class Chronicle {
     private final ShutOuts shutOuts = new ShutOuts();
     private final Fences fences = new Fences(this);
     private final Ages ages;
+    private long loggedStart;
     private LongSupplier owedFrom = () -> Long.MAX_VALUE;
     private Consumer<Entry> listener = entry -> {};
 
@@ -95,6 +98,10 @@ public final class Chronicle {
     /** Gives what some member must still keep, for its budget or for the messages' age. */
     public void setOwedFrom(LongSupplier position) {
         owedFrom = position;
+    }
+
+    public boolean hasLoggedStartPassedWhatIsOwed() {
+        return loggedStart > owedFrom();
     }
 
     /** Nobody may be told that anything from here on has expired. */
@@ -342,6 +349,9 @@ public final class Chronicle {
             }
             if (frame.type() == Frame.REVOCATION) {
                 revocations.putIfAbsent(frame.seq(), frame.position());
+            }
+            if (frame.type() == Frame.EXPIRY) {
+                loggedStart = new UnsafeBuffer(frame.payload()).getLong(START_IN_EXPIRY_RECORD);
             }
             if (frame.type() == Frame.MEMBERS) {
                 onMembers(MemberList.read(new UnsafeBuffer(frame.payload()), 0, frame.payload().length), batch);
