@@ -52,3 +52,22 @@ Refusing in the leader itself would have taken a new verdict, which 0.3.0's comm
 
 A limit counted the member's spare segments, and each node took a silent member to have as many as itself. With 8 against 1, seven segments that the silent one kept were called expired. Assuming the fewest would have made every replay from the start wait for any equal voter that is down.
 From version 10 each member takes its own spares off the limit that it tells.
+
+## What the checks see now
+
+No random run could have shown any of this: all members had one budget, and any expiry by age was taken on trust.
+
+- **The simulator.** In two fifths of the runs that expire by size, each member keeps once, twice or four times the plan's budget, or everything, and most such runs add a standby. No reader or publisher may be told that anything has expired which a sound member still owes, and in the end the logged start must not have passed it.
+  Expiry by age is held against the true time at which each message was offered.
+- **Chaos** records the cluster's budget and retention. Each expired retry, each reader that is told of expiry, and each start that passes messages over must be due by one of them.
+
+With every such run unequal (`-Dsim.unequalBudgets=1`), 0.3.0's code broke the new rules in 2 of 703 runs. Checking only what readers were told found none in 603, which is why the log's own record is checked too.
+The first 1,500 runs of the new code failed 16 times, and the next 2,200 seven times:
+
+| what failed | verdict |
+|---|---|
+| A returning node waited at a damaged last copy. | A bug: [hang-1220](bugs/hang-1220-a-copy-waited-at-a-damaged-last-copy.md). |
+| Retries of old numbers, or a reader, waited while the member that keeps more was down. | As the manual says. Such runs ask the bare majority only for what every member keeps. |
+| A last copy was damaged, so a reader was told "missing", or its node could not seal it. | Nobody can repair that. We first let such a node count as healed, and the simulator then damaged the only other copy. |
+| A reader passed over what a new member had finished copying a millisecond before. | The member had yet to say what it keeps. The start is mended once it has, so it counts from 600 ms after its first standing. This is what is left of [wrong-532](bugs/wrong-532-a-raised-budget-hid-a-silent-standby.md). |
+| A group that was tied to a small node was told "missing" after 6 s, not 3. | Open: a member waits on the shared reader, and then on its own. Those runs tie no group to one node. |

@@ -604,3 +604,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-1101: a gateway that a twin of the same `Kestrel` had displaced did not end](other-1101-a-displaced-gateway-did-not-end.md)
 - [wrong-1314: `Kestrel.resume` of a twin's holder was told that it was fenced](wrong-1314-a-resumed-twin-was-told-it-was-fenced.md)
 - [wrong-1318: a Java twin resumed in a new stream](wrong-1318-a-java-twin-resumed-in-another-stream.md)
+- [hang-991: one lost index kept every expired object in the store](hang-991-a-gap-stopped-all-cold-expiry.md)
+- [hang-1079: one replaced node held cold expiry up for 10 s for each segment of a gap](hang-1079-cold-expiry-crawled-over-a-gap.md)
+- [hang-1220: a returning node waited for ever at damage in what only the leader kept](hang-1220-a-copy-waited-at-a-damaged-last-copy.md)

@@ -10,4 +10,6 @@
 
 **Test.** `S3StoreTest.lockEndsByTheStoresClockAndNotByTheNodes`.
 
+**On a real server.** Three nodes ran ten minutes ahead of MinIO 2025-01-20 on loopback, and a segment was locked for 45 s. 0.3.0 deleted it. The new build kept it, and deleted it once the lock had ended. Buckets with no locks, with and without versions, expired as before.
+
 **Cost.** None.
