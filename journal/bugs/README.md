@@ -607,3 +607,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-991: one lost index kept every expired object in the store](hang-991-a-gap-stopped-all-cold-expiry.md)
 - [hang-1079: one replaced node held cold expiry up for 10 s for each segment of a gap](hang-1079-cold-expiry-crawled-over-a-gap.md)
 - [hang-1220: a returning node waited for ever at damage in what only the leader kept](hang-1220-a-copy-waited-at-a-damaged-last-copy.md)
+- [wrong-1319: with many `terms`, expired messages were still served, and went into new backups](wrong-1319-expired-messages-stayed-in-memory.md)
+- [other-1221: while the store had objects and no identity, every node grew by 300 MiB a minute](other-1221-a-store-without-identity-filled-the-memory.md)

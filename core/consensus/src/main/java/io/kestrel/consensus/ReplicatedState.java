@@ -180,13 +180,14 @@ public final class ReplicatedState implements Appender.Checkpoints {
 
     /**
      * For a relay, in place of {@link #onCommit} and {@link #apply}. A relay takes only committed batches, and needs only the
-     * revoked keys and the cluster's version, so all other state stays empty.
+     * revoked keys, the cluster's version and any later start of the stream, so all other state stays empty.
      *
      * @throws UnknownFormatException as {@link #apply} does
      */
     public void applyOnlyRevocations(Batch committed) {
         revocations.onCommit(committed.end());
         version.onCommit(committed.end());
+        expiry.onCommit(committed.end());
         while (committed.nextFrame()) {
             if (!committed.isMessage()) {
                 Frame.requireReadable(committed);
@@ -196,6 +197,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
                 }
                 revocations.apply(committed);
                 version.apply(committed);
+                expiry.apply(committed);
             }
         }
         loaded = true;

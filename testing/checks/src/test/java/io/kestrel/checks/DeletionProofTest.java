@@ -1,6 +1,5 @@
 package io.kestrel.checks;
 
-import io.kestrel.log.From;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.Counter;
+import io.kestrel.log.From;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.ObjectDamage;
 import java.util.List;

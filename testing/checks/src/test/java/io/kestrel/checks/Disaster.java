@@ -145,6 +145,16 @@ final class Disaster {
         return new Disaster(6, 3, settings, firstStart);
     }
 
+    /** Three nodes and a relay that each hold so many segments in memory. */
+    static Disaster withTerms(int terms) {
+        return new Disaster(
+                1,
+                3,
+                settings(false, Long.MAX_VALUE, SEGMENT_BYTES).toBuilder()
+                        .terms(terms)
+                        .build());
+    }
+
     /** Three nodes whose cluster's version has yet to be raised. */
     static Disaster atEarlierVersion(boolean hasColdTier) {
         return new Disaster(
@@ -318,6 +328,10 @@ final class Disaster {
 
         Folder backUp() {
             return drive.folder().copy();
+        }
+
+        long allocatedBytes() {
+            return program.allocatedBytes();
         }
 
         boolean runs() {

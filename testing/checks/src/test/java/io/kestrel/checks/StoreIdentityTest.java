@@ -61,6 +61,25 @@ class StoreIdentityTest {
     }
 
     @Test
+    void nodesTakeNoMoreMemoryWhileAStoreHasObjectsAndNoIdentity() {
+        publish(1500);
+        Map<String, byte[]> real = unmount();
+        String newest = real.keySet().stream()
+                .filter(Index::isName)
+                .max(String::compareTo)
+                .orElseThrow();
+        visible.put(newest, real.get(newest));
+        cluster.world.runFor(5 * SECOND);
+        long before = cluster.sites.stream().mapToLong(Site::allocatedBytes).sum();
+
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(visible).doesNotContainKey(StoreIdentity.NAME);
+        assertThat(cluster.sites.stream().mapToLong(Site::allocatedBytes).sum() - before)
+                .isLessThan(8L * Disaster.SEGMENT_BYTES);
+    }
+
+    @Test
     void restartedAndWipedNodesStillKnowThatTheStoreHadAnIdentity() {
         publish(10);
         Map<String, byte[]> real = unmount();

@@ -1,6 +1,5 @@
 package io.kestrel.checks;
 
-import io.kestrel.client.status.NodeState;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.kestrel.archive.Segments;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
@@ -204,6 +204,20 @@ class StreamStartTest extends UnequalDisksScenario {
         cluster.world.runFor(3 * SECOND);
 
         requireEveryReplayToStartAt(10 * SEGMENT_BYTES);
+    }
+
+    @Test
+    void whatHasExpiredIsServedFromNoNodesOrRelaysMemory() {
+        begin(Disaster.withTerms(16));
+        publish(550);
+        expireBefore(5 * SEGMENT_BYTES);
+        cluster.world.runFor(SECOND);
+
+        for (Disaster.Reader reader : cluster.readersOnEveryPath(From.position(writer.acknowledged.firstKey()))) {
+            assertThat(reader.awaitOrError(writer.acknowledged.lastKey()).error).contains("expired");
+            assertThat(reader.delivered).isEmpty();
+        }
+        requireEveryReplayToStartAt(5 * SEGMENT_BYTES);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.kestrel.sim;
 
-import java.util.function.Predicate;
 import static io.kestrel.sim.world.World.SECOND;
 
 import io.kestrel.client.Publisher;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 
 /** What must come about once the faults have stopped. */
 final class Aftermath {
@@ -120,7 +120,10 @@ final class Aftermath {
             venue.await(member + " has sealed it", LIMIT_NS, () -> venue.chronicle.isSealedOn(member.holder));
         }
         if (venue.budgets.areUnequal()) {
-            venue.await("the log's start has passed nothing that a member keeps", LIMIT_NS, () -> !venue.chronicle.hasLoggedStartPassedWhatIsOwed());
+            venue.await(
+                    "the log's start has passed nothing that a member keeps",
+                    LIMIT_NS,
+                    () -> !venue.chronicle.hasLoggedStartPassedWhatIsOwed());
         }
         if (venue.plan.settings().cold().exists()) {
             venue.await("the cold tier has it", LIMIT_NS, venue.chronicle::isOffloaded);
@@ -240,7 +243,8 @@ final class Aftermath {
             if (probe.desks.getFirst().state() == Publisher.State.REFUSED) {
                 throw new Violation("a new client was turned away after the faults had stopped");
             }
-            return probe.acknowledged() > 0 && venue.gateways.stream().filter(isAwaited).allMatch(Gateway::isFinished);
+            return probe.acknowledged() > 0
+                    && venue.gateways.stream().filter(isAwaited).allMatch(Gateway::isFinished);
         });
     }
 

@@ -1,9 +1,9 @@
 package io.kestrel.sim;
 
-import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
 import io.kestrel.log.Counter;
+import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.sim.world.RandomStream;
 import io.kestrel.transport.Address;
 import java.util.HashMap;
@@ -61,7 +61,7 @@ final class Budgets {
         for (Member member : venue.members) {
             if (keepsMore(member)
                     && !member.mayHaveLostALastCopy()
- && hasHadTimeToBeHeard(member)
+                    && hasHadTimeToBeHeard(member)
                     && member.state() != null
                     && member.count(Counter.RESETS) == 0
                     && member.state().commit() >= everyoneKeepsFrom) {

@@ -65,7 +65,8 @@ abstract class Reader extends Actor {
             options = new Subscriber.Options(Via.AUTO, venue.cluster.relays().subList(0, 1))
                     .with(Filter.topic(picking.nextInt(Entry.TOPICS)).orClient(picking.nextInt(100)));
         }
-        // A group that is tied to a node which keeps less takes twice as long as a lone reader to say so, which is longer than a run waits.
+        // A group that is tied to a node which keeps less takes twice as long as a lone reader to say so, which is
+        // longer than a run waits.
         boolean mayBeGroup = options.feeds().isEmpty() || !venue.budgets.areUnequal();
         return venue.world.stream("whether a reader is a group").chance(0.3) && mayBeGroup
                 ? new ReaderGroup(venue, host, from, options).run(options)
@@ -160,7 +161,11 @@ abstract class Reader extends Actor {
     /** Fails the run unless that reader was right to give up. */
     final void checkError(KestrelException error, Reading check, boolean isLocated, long position) {
         if (!isKeptToRemovedNode() || !error.getMessage().contains("has left the cluster")) {
-            check.onError(error, isLocated, position, isTiedToANodeThatKeepsLess() || venue.members.stream().anyMatch(Member::mayHaveLostALastCopy));
+            check.onError(
+                    error,
+                    isLocated,
+                    position,
+                    isTiedToANodeThatKeepsLess() || venue.members.stream().anyMatch(Member::mayHaveLostALastCopy));
         }
     }
 

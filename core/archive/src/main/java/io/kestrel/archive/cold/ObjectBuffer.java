@@ -1,16 +1,16 @@
 package io.kestrel.archive.cold;
 
-import org.agrona.io.DirectBufferInputStream;
-import java.io.InputStream;
-import java.io.IOException;
 import com.github.luben.zstd.ZstdInputStream;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.io.DirectBufferInputStream;
 
 /** Holds the whole object of one segment, and checks it. It belongs to one thread, and takes its large buffer only when first used. */
 final class ObjectBuffer {

@@ -1,5 +1,6 @@
 package io.kestrel.server.ownership;
 
+import io.kestrel.archive.DigestCatalog;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
@@ -44,6 +45,11 @@ final class GuardedStore implements Store {
     private final Segments segments;
     private final Memory memory;
     private final Queue<UnsafeBuffer> buffers = new ConcurrentLinkedQueue<>();
+
+    /** Every thread repeats {@link #hasOwnSeal} for as long as the store has no identity, and these hold memory that only a collection frees. */
+    private final Queue<SealReaders> sealReaders = new ConcurrentLinkedQueue<>();
+
+    private record SealReaders(long history, ColdReader cold, DigestCatalog catalog) {}
 
     private volatile boolean hasShownOwnSeal;
     private volatile boolean passedLastCheck;
@@ -336,7 +342,19 @@ final class GuardedStore implements Store {
         if (!StoreIdentity.holdsStream(store)) {
             return false;
         }
-        ColdReader cold = newReader();
+        long history = guard.history().id();
+        SealReaders readers = sealReaders.poll();
+        if (readers == null || readers.history != history) {
+            readers = new SealReaders(history, newReader(), segments.catalog(memory));
+        }
+        try {
+            return hasOwnSeal(isAdopting, readers.cold, readers.catalog);
+        } finally {
+            sealReaders.add(readers);
+        }
+    }
+
+    private boolean hasOwnSeal(boolean isAdopting, ColdReader cold, DigestCatalog catalog) {
         long oldest = segments.oldest();
         return LongStream.of(
                         isAdopting ? cold.first() : -1,
@@ -345,9 +363,7 @@ final class GuardedStore implements Store {
                 .filter(segment -> segment >= 0 && segment != Long.MAX_VALUE)
                 .mapToObj(cold::index)
                 .anyMatch(index -> index != null
-                        && index.imprint()
-                                .equals(segments.catalog(memory)
-                                        .get(index.imprint().segment())));
+                        && index.imprint().equals(catalog.get(index.imprint().segment())));
     }
 
     /** A store that is full takes no identity until expiry has made room in it, and that must list and delete. */

@@ -255,6 +255,8 @@ final class RelayReceiver extends AbstractWorker {
             terms.publish(chain.position());
             feeds.onPublished();
             index.update();
+            terms.dropBefore(
+                    geometry.segmentStart(replicatedState.expiry().inForce().start()));
             grewNs = clock.nanoTime();
             unjoinedSinceNs = NEVER;
         }

@@ -424,6 +424,11 @@ public final class Replica {
         if (forgedEnd <= Math.min(durable, commit())) {
             terms.dropBefore(forgedEnd);
         }
+        // Memory may hold more segments than expiry always leaves, and whatever is there is served.
+        long expiredEnd = replicatedState.expiry().inForce().start();
+        if (expiredEnd <= Math.min(durable, commit())) {
+            terms.dropBefore(expiredEnd);
+        }
         if (storage.witness.releaseIfUnlinked() && standing) {
             LOG.warn("This node's witness was removed from shared memory, and is made again; see `kestrel doctor`");
             counters.increment(Counter.WITNESSES_REMADE);

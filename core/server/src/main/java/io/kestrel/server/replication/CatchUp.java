@@ -82,7 +82,9 @@ final class CatchUp {
     }
 
     private long holeEnd() {
-        return holeAt == replica.end() ? node.geometry().segmentStart(holeAt) + node.geometry().segmentBytes() : 0;
+        return holeAt == replica.end()
+                ? node.geometry().segmentStart(holeAt) + node.geometry().segmentBytes()
+                : 0;
     }
 
     /**

@@ -154,7 +154,9 @@ final class LogMatcher {
 
     /** Whether no peer has what this log needs next. */
     boolean isOvertaken(MatchDecoder match, long nowNs) {
-        return catchUp.leaderSuppliesFrom(match) > replica.end() && catchUp.freshStart(match, nowNs) > replica.end() && take(match);
+        return catchUp.leaderSuppliesFrom(match) > replica.end()
+                && catchUp.freshStart(match, nowNs) > replica.end()
+                && take(match);
     }
 
     private void refuse(long differsFrom) {

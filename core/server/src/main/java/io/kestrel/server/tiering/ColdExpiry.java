@@ -82,7 +82,8 @@ final class ColdExpiry extends ColdJob {
         tier.setStillOwedFrom(stillOwedFrom(names, first));
         long limit = Math.min(oldest, peers.oldestOnVoters());
         check.beginRound();
-        guard.runPinned(() -> hasDeleted = first < limit && (expire(names, limit, oldest) || expireAfterGap(limit, oldest)));
+        guard.runPinned(
+                () -> hasDeleted = first < limit && (expire(names, limit, oldest) || expireAfterGap(limit, oldest)));
         if (first != Long.MAX_VALUE && node.isVoter()) {
             // The store may have been full at the deletion, or been set up after something had expired.
             stored.forEach(copy -> copy.extendTo(Math.min(segments.expiry().end(), first)));
@@ -98,7 +99,8 @@ final class ColdExpiry extends ColdJob {
         }
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         boolean goesOn = check.isUnfinished() || hasDeleted;
-        reviewDueNs = goesOn ? Long.MIN_VALUE : node.nowNs() + (check.awaitsPeers() ? Math.min(gapNs, retryNs(node)) : gapNs);
+        reviewDueNs =
+                goesOn ? Long.MIN_VALUE : node.nowNs() + (check.awaitsPeers() ? Math.min(gapNs, retryNs(node)) : gapNs);
         return goesOn;
     }
 

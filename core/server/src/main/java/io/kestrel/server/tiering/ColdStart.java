@@ -34,7 +34,8 @@ final class ColdStart extends ColdJob {
         }
         long lastExpired = Math.min(segments.expiry().end(), oldest) - segmentBytes;
         if (first < lastExpired) {
-            // A locked segment stays with all that follows it, and can be replayed. What stays before a gap cannot, and has expired.
+            // A locked segment stays with all that follows it, and can be replayed. What stays before a gap cannot, and
+            // has expired.
             passGap(lastExpired, first, oldest);
         }
         tier.setStart(start(first, oldest));

@@ -1,18 +1,18 @@
 package io.kestrel.server.tiering;
 
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.concurrent.TimeUnit;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.StoreReader;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**

@@ -94,6 +94,11 @@ public final class Program {
         return alive;
     }
 
+    /** All that it has ever taken outside the heap, which a real process frees only at a collection. */
+    public long allocatedBytes() {
+        return memory.allocatedBytes;
+    }
+
     public boolean isAlive() {
         return alive;
     }

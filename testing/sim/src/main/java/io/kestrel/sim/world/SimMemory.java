@@ -11,6 +11,8 @@ final class SimMemory implements Memory {
     /** The shared regions that this process has made and still maps. */
     final List<UnsafeBuffer> created = new ArrayList<>();
 
+    long allocatedBytes;
+
     private final long bootId;
     private final Map<String, byte[]> regions;
     private final String folder;
@@ -32,6 +34,7 @@ final class SimMemory implements Memory {
 
     @Override
     public UnsafeBuffer allocate(int bytes) {
+        allocatedBytes += bytes;
         return new UnsafeBuffer(new byte[bytes]);
     }
 
