@@ -63,8 +63,7 @@ struct hello {
     int32_t resume_code;
     union {
         int64_t last_sequenced;
-        /* Nothing before this position is still to come for a subscriber. It is -1 at first, and 0 from release 0.3.0.
-         */
+        /* A subscriber has all before this position. It is -1 at first, and 0 from release 0.3.0. */
         int64_t passed;
     };
     uint64_t first_offer;

@@ -75,15 +75,16 @@ static bool describe(const kestrel_read_options *read, struct hello *hello) {
 }
 
 /*
- * The start and the live end would have moved by the time of a resume, so they give way to a position. So does a
- * bookmark that the stream has left far behind, as when little passes the filter.
+ * The start, the live end and the next number would have moved by the time of a resume, so whatever was searched for
+ * gives way to its position. A time may be yet to come, and a bookmark is checked, so those stay. But a bookmark that
+ * the stream has left far behind gives way too, as when little passes the filter.
  */
 static void on_place(kestrel_subscriber *subscriber, const struct place *place) {
     struct hello *hello = &subscriber->link.hello;
     if (place->record.kind == RECORD_PROGRESS && place->record.detail == PROGRESS_KEEPS_START) {
         hello->passed = place->position > hello->passed ? place->position : hello->passed;
-    } else if (place->record.kind == RECORD_PROGRESS || hello->from == KESTREL_FROM_START ||
-               hello->from == KESTREL_FROM_LIVE) {
+    } else if (place->record.kind == RECORD_PROGRESS ||
+               (hello->from != KESTREL_FROM_TIME && hello->from != KESTREL_FROM_BOOKMARK)) {
         hello->from = KESTREL_FROM_POSITION;
         hello->start = place->position;
     }

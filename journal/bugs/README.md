@@ -609,3 +609,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-1220: a returning node waited for ever at damage in what only the leader kept](hang-1220-a-copy-waited-at-a-damaged-last-copy.md)
 - [wrong-1319: with many `terms`, expired messages were still served, and went into new backups](wrong-1319-expired-messages-stayed-in-memory.md)
 - [other-1221: while the store had objects and no identity, every node grew by 300 MiB a minute](other-1221-a-store-without-identity-filled-the-memory.md)
+- [wrong-1311: a SoupBinTCP replay was told that it had caught up](wrong-1311-a-soup-replay-was-told-it-had-caught-up.md)
+- [wrong-1312: messages that came by a sweep passed for fresh](wrong-1312-swept-messages-passed-for-fresh.md)
+- [wrong-1313: a replay's lag dropped to nothing between two datagrams](wrong-1313-a-replays-lag-dropped-to-nothing.md)
+- [wrong-1315: a C subscriber from the next number skipped events](wrong-1315-a-c-subscriber-from-a-number-skipped-events.md)

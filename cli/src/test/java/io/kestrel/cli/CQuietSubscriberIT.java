@@ -15,15 +15,28 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** C subscribers whose filter passes nothing for long resume where they had read to, though their starts have expired. */
+/** C subscribers that have been given nothing for a while resume exactly where they had read to. */
 class CQuietSubscriberIT {
     private static final int QUIET_TOPIC = 7;
 
+    private static CLibrary library;
+
+    @BeforeAll
+    static void buildLibrary() {
+        library = CLibrary.build();
+    }
+
+    @AfterAll
+    static void deleteLibrary() {
+        IoUtil.delete(library.folder().toFile(), true);
+    }
+
     @Test
     void subscribersThatHaveMissedNothingOutliveTheirRelayAndTheExpiryOfTheirStarts() {
-        CLibrary library = CLibrary.build();
         try (ProcessCluster cluster = ProcessCluster.started(3);
                 Kestrel kestrel = cluster.connect(Via.AUTO)) {
             Path socket = cluster.folder.resolve("c/relay");
@@ -31,7 +44,7 @@ class CQuietSubscriberIT {
             Run relay = startRelay(cluster, socket);
             long nowNs = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
             long tomorrowNs = nowNs + Duration.ofDays(1).toNanos();
-            try (CDriver marked = subscribe(library, socket, key, CDriver.FROM_LIVE, 0)) {
+            try (CDriver marked = subscribe(socket, key, CDriver.FROM_LIVE, 0)) {
                 Gateway gateway = kestrel.gateway(1);
                 long first = publish(gateway.withTopic(QUIET_TOPIC), 8);
                 marked.awaitLine("message " + first);
@@ -40,8 +53,8 @@ class CQuietSubscriberIT {
                                 .orElseThrow()
                                 .timeNs()
                         + 1;
-                try (CDriver timed = subscribe(library, socket, key, CDriver.FROM_TIME, afterNs);
-                        CDriver early = subscribe(library, socket, key, CDriver.FROM_TIME, tomorrowNs)) {
+                try (CDriver timed = subscribe(socket, key, CDriver.FROM_TIME, afterNs);
+                        CDriver early = subscribe(socket, key, CDriver.FROM_TIME, tomorrowNs)) {
                     IntStream.range(0, 140).forEach(_ -> publish(gateway.withTopic(1), 50_000));
                     cluster.run("expire", "--before", 2 << 20, "--yes").succeeds();
                     Run.until("the start has expired", () -> hasExpired(kestrel, first));
@@ -57,8 +70,26 @@ class CQuietSubscriberIT {
                     assertThat(early.lines("message")).isEmpty();
                 }
             }
-        } finally {
-            IoUtil.delete(library.folder().toFile(), true);
+        }
+    }
+
+    @Test
+    void subscriberThatAwaitsTheNextNumberMissesNoEventWhileItsRelayRestarts() {
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Kestrel kestrel = cluster.connect(Via.AUTO)) {
+            Path socket = cluster.folder.resolve("c/relay");
+            Path key = cluster.addKey("reader", "--role=subscribe");
+            Run relay = startRelay(cluster, socket);
+            publish(kestrel.gateway(1), 8);
+            Run driver = library.run("driver", "subscriber", socket, key, Run.PATIENCE.toMillis(), CDriver.FROM_NUMBER, 2);
+            try (CDriver next = new CDriver(driver).opened()) {
+                relay.close();
+                long second = publish(kestrel.gateway(2), 8);
+                startRelay(cluster, socket);
+                next.awaitLine("message " + second);
+
+                assertThat(next.lines("event", "message").getFirst()).startsWith("event");
+            }
         }
     }
 
@@ -75,16 +106,13 @@ class CQuietSubscriberIT {
         return ((Outcome.Sequenced) gateway.publish(new byte[bytes])).position();
     }
 
-    private static CDriver subscribe(CLibrary library, Path socket, Path key, int from, long start) {
+    private static CDriver subscribe(Path socket, Path key, int from, long start) {
         long timeoutMs = Run.PATIENCE.toMillis();
         return new CDriver(library.run("driver", "subscriber", socket, key, timeoutMs, from, start, QUIET_TOPIC))
                 .opened();
     }
 
     private static Run startRelay(ProcessCluster cluster, Path socket) {
-        String listen = "--listen=127.0.0.1:" + ProcessCluster.freePorts(2);
-        Run started = cluster.run("relay", "--json", "--threads=1", listen, "--c-socket", socket);
-        started.awaitJson(1);
-        return started;
+        return CRelay.start(cluster, ProcessCluster.freePorts(2), socket);
     }
 }

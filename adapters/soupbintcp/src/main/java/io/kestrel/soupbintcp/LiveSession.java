@@ -66,6 +66,9 @@ final class LiveSession implements GroupMember.BlockHandler, AutoCloseable {
     /** When the present block will be stale. */
     private long staleAtNs;
 
+    /** More was committed beyond the last block. */
+    private boolean hasMoreToRead;
+
     private long first = NOT_BEGUN;
     private long next;
     private RuntimeException failure;
@@ -96,8 +99,9 @@ final class LiveSession implements GroupMember.BlockHandler, AutoCloseable {
         return number >= first;
     }
 
-    synchronized boolean isBehind() {
-        return member.isBehind();
+    /** While no packets wait. A member that has never been live is told nothing, so a session that was behind stays so until it has all. */
+    synchronized boolean isBehind(boolean wasBehind) {
+        return member.isBehind() || (wasBehind && (hasMoreToRead || !waiting.isEmpty()));
     }
 
     /** The number that follows its last packet. */
@@ -137,13 +141,15 @@ final class LiveSession implements GroupMember.BlockHandler, AutoCloseable {
     @Override
     public synchronized void onBlock(Block block) {
         if (block.messages() > 0) {
-            staleAtNs = System.nanoTime() + behindAfterNs - member.lagNs();
+            staleAtNs = System.nanoTime() + behindAfterNs - block.ageNs();
             if (waitingBytes >= MAX_WAITING_BYTES) {
                 awaitRoom();
             }
             block.forEach(encoder);
         }
-        if (waitingBytes >= MAX_WAITING_BYTES / 4 || (waitingBytes > 0 && member.lagBytes() < CHUNK_BYTES)) {
+        long lagBytes = member.lagBytes();
+        hasMoreToRead = lagBytes > 0;
+        if (waitingBytes >= MAX_WAITING_BYTES / 4 || (waitingBytes > 0 && lagBytes < CHUNK_BYTES)) {
             notifyAll();
         }
     }

@@ -120,7 +120,7 @@ final class Reading implements PayloadService, AutoCloseable {
             link.flush();
             chunk = takeChunk(patience);
         }
-        if (wasBehind != (chunk == null ? live.isBehind() : chunk.isStale())) {
+        if (wasBehind != (chunk == null ? live.isBehind(wasBehind) : chunk.isStale())) {
             wasBehind = !wasBehind;
             link.send(Link.DEBUG, wasBehind ? FELL_BEHIND : "Caught up.");
         }

@@ -9,6 +9,7 @@ import io.kestrel.client.subscribe.ContinuityCheck;
 import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.client.subscribe.StartLocator;
 import io.kestrel.log.Chain;
+import io.kestrel.log.CommitTimes;
 import io.kestrel.log.MessagePicker;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
@@ -40,6 +41,12 @@ final class BatchReader {
     /** What a sweep held there did not verify, so the reader must get past that by itself. */
     private long sweepFailedAt = -1;
 
+    private final CommitTimes.Sample sample = new CommitTimes.Sample();
+
+    /** The upstream that was last polled, and where the reader was when it first was. */
+    private Upstream polled;
+
+    private long polledFrom;
     private boolean isRiding;
     private long pollTickNs;
     private long busyNs;
@@ -62,6 +69,19 @@ final class BatchReader {
     /** Whether the last poll was one of a sweep. */
     boolean isRiding() {
         return isRiding;
+    }
+
+    /** For how long the bytes at that offset, which the reader has yet to hand over, have been committed. */
+    long ageNs(long offset) {
+        Upstream upstream = sources.upstream();
+        boolean isAwaited = !cursor.isLive()
+                && local.terms() == null
+                && upstream != null
+                && offset >= Math.max(chain.position(), upstream.received());
+        boolean hasRead = upstream == polled && chain.position() > polledFrom;
+        return isAwaited
+                ? cursor.backlog.ageOfAwaitedNs(offset, hasRead ? chain.position() - 1 : -1)
+                : cursor.backlog.ageNs(offset);
     }
 
     void beginPoll() {
@@ -129,6 +149,8 @@ final class BatchReader {
         Upstream upstream = sources.upstream();
         Ring ring = sources.ring;
         long start = chain.position();
+        polledFrom = upstream == polled ? polledFrom : start;
+        polled = upstream;
         upstream.setReadPosition(start);
         upstream.setAwaitsLevel(!cursor.isLive());
         TermBuffers sweep = upstream.ride(ring, start, !cursor.isLive() && start > sweepFailedAt, nowNs);
@@ -199,7 +221,13 @@ final class BatchReader {
     private int pollSweep(Handler handler, TermBuffers sweep) {
         long start = chain.position();
         long restarts = sweep.restarts();
-        for (long end = sweep.commit(); chain.position() < end && mayGoOnFrom(start); ) {
+        long end = sweep.commit();
+        // A sweep's bytes come without dates. The ring has those, but may be unmapped before an age is asked for.
+        long reach = Math.min(end, start + POLL_BYTES + sources.ring.capacity());
+        for (long at = start; at < reach && sweep.commitTimes().find(at, sample); at = sample.end) {
+            polled.commitTimes().record(sample.end, sample.timeNs);
+        }
+        while (chain.position() < end && mayGoOnFrom(start)) {
             long at = chain.position();
             if (!copyAndDeliver(handler, sweep, end)) {
                 boolean isStillThere = at >= sweep.floor() && at < sweep.commit() && sweep.restarts() == restarts;

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.BatchRun;
 import io.kestrel.log.Filter;
 import io.kestrel.log.Frame;
@@ -22,6 +23,7 @@ public final class Block {
     /** Its last message, if it has any. */
     final LastEntry lastEntry = new LastEntry();
 
+    private final StalenessTracker ages;
     private final BatchRun frames = new BatchRun();
     private final Cursor cursor = new Cursor(From.START, Filter.ALL, null);
     /** The batches. They are in an array, because the JDK checksums one in place. */
@@ -40,7 +42,9 @@ public final class Block {
     private long nextPosition;
     private int messages;
 
-    Block() {}
+    Block(StalenessTracker ages) {
+        this.ages = ages;
+    }
 
     public long position() {
         return position;
@@ -58,6 +62,11 @@ public final class Block {
     /** How many messages it holds, which may be none. */
     public int messages() {
         return messages;
+    }
+
+    /** As {@link Subscriber#entryAgeNs}, of its oldest message; 0 if it has none. */
+    public long ageNs() {
+        return messages == 0 ? 0 : ages.ageNs(firstMessage);
     }
 
     /** Hands over each of its messages in turn. */

@@ -79,7 +79,7 @@ final class GroupReader implements Subscriber.Handler {
     private final SlowMemberDetector slowMembers;
     private final MemberNotices notices;
 
-    private final Block block = new Block();
+    private final Block block;
     /** Blocks are judged by their oldest messages, which the subscriber's own tracker has passed. */
     private final StalenessTracker blockBacklog;
 
@@ -122,6 +122,7 @@ final class GroupReader implements Subscriber.Handler {
         this.isAside = members.getFirst().isAside;
         this.slowMembers = new SlowMemberDetector(subscriber, context.cluster);
         this.blockBacklog = subscriber.cursor.backlog.downstream();
+        this.block = new Block(blockBacklog);
         this.filter = new SharedFilter(subscriber.sources, context.readable, members);
         this.notices = new MemberNotices(this, subscriber);
         subscriber.cursor.tellRunsTo(this::onRun);

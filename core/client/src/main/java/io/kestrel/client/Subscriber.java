@@ -94,11 +94,11 @@ public final class Subscriber implements AutoCloseable {
     final SubscriberSources sources;
     final SubscriberPlace place;
     final SourceWatch sourceWatch;
+    final BatchReader reader;
 
     private final CloseGuard guard;
     private final NanoClock clock;
     private final LocalStream local;
-    private final BatchReader reader;
     private final ReaderPauses pauses;
     private final NapPolicy naps = new NapPolicy();
     private final StalenessTracker backlog;
@@ -267,14 +267,15 @@ public final class Subscriber implements AutoCloseable {
     /**
      * For how long the bytes at {@link #position} have been committed, or 0 if nothing is known to be waiting. The answer
      * may be too high by the delay of a question to the source, and by that one's drift since. What a new leader
-     * inherits counts from its append, and what has no known age counts as stale. It may be low by an eighth for each
+     * inherits counts from its append, and what has no known age counts as stale. What a replay has yet to
+     * receive counts as being as old as what it read last. It may be low by an eighth for each
      * hop, and a node knows only of the last eight minutes. For the thread that polls, which may ask from its
      * handler; it takes up to a microsecond.
      */
     public long lagNs() {
         CloseGuard.Entry entry = guard.enter();
         try {
-            return entry == CloseGuard.Entry.REFUSED || !mayHaveMessageWaiting() ? 0 : backlog.ageNs(cursor.offset());
+            return entry == CloseGuard.Entry.REFUSED || !mayHaveMessageWaiting() ? 0 : reader.ageNs(cursor.offset());
         } finally {
             guard.exit(entry);
         }

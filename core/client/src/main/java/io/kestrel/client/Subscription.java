@@ -177,7 +177,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
             // than the next.
             pollUntil(() -> !ready.isEmpty(), 0);
             int markerBytes = ready.isEmpty() ? Marker.BATCH_BYTES : 0;
-            return Duration.ofNanos(measure(offset -> subscriber.cursor.backlog.ageNs(offset + markerBytes)));
+            return Duration.ofNanos(measure(offset -> subscriber.reader.ageNs(offset + markerBytes)));
         } finally {
             reading.unlock();
         }

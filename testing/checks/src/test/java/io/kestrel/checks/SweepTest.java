@@ -21,11 +21,14 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Late readers share sweeps. The stream is 1 MB/s, a node reads four times that for replays, and its memory holds two seconds of it. Every reader
@@ -98,6 +101,31 @@ class SweepTest {
 
         requireLevelWithin(4 * SECOND, crowd);
         speed(() -> assertThat(relay.counters().get(Counter.SWEPT_BYTES)).isLessThan(commit()));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"AUTO", "UDP"})
+    void replayIsNeverToldThatOldMessagesAreYoung(Via route) {
+        rig.world.runFor(12 * SECOND);
+        long lastOld = positions.getLong((int) (positions.size() - 4 * SECOND / (4 * MS)));
+        Program program = host.start("subscriber");
+        Network network = program.host().networks().get();
+        Subscriber.Options options = new Subscriber.Options(route, List.of(feed));
+        Key key = rig.key(Grant.Role.SUBSCRIBE, 0);
+        Subscriber replay = new Subscriber(program.host(), network, rig.cluster, key, From.START, options);
+        LongArrayList agesNs = new LongArrayList();
+
+        Rig.run(program, network, () -> {
+            replay.poll(message -> agesNs.addLong(message.position() < lastOld ? replay.entryAgeNs() : Long.MAX_VALUE));
+            if (replay.lagBytes() > 0 && replay.position() < lastOld) {
+                agesNs.addLong(replay.lagNs());
+            }
+        });
+        rig.world.runUntil(() -> replay.position() >= lastOld, 10 * SECOND);
+
+        assertThat(agesNs).hasSizeGreaterThan(2000);
+        assertThat(Collections.min(agesNs)).isGreaterThan(3 * SECOND);
+        assertThat(count(Counter.SWEPT_BYTES) > 0 || route == Via.UDP).isTrue();
     }
 
     @Test

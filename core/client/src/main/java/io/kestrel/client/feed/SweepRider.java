@@ -1,7 +1,6 @@
 package io.kestrel.client.feed;
 
 import io.kestrel.client.Cluster;
-import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Feeds;
@@ -34,7 +33,6 @@ final class SweepRider implements AutoCloseable {
     private final LongFunction<FeedSource> opener;
     private final SeatRequestEncoder request = new SeatRequestEncoder();
     private final SeatDecoder seat = new SeatDecoder();
-    private final CommitTimes.Sample committed = new CommitTimes.Sample();
 
     private FeedSource source;
     private int sweep = -1;
@@ -128,9 +126,6 @@ final class SweepRider implements AutoCloseable {
                     .history(monitor.filter.historyId());
             source.session.send(monitor.wire, monitor.socket);
             monitor.socket.flush();
-        }
-        if (ring != null && ring.commitTimes().find(position, committed)) {
-            monitor.flow.recordCommit(committed.end, committed.timeNs);
         }
     }
 

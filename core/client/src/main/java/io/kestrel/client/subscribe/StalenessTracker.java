@@ -85,6 +85,23 @@ public final class StalenessTracker {
     }
 
     /**
+     * As {@link #ageNs}, for bytes that a replay has yet to receive. Their dates come with them, and until then a source has only said that
+     * they were committed by now. So they count as being as old as the last that were read, or as stale if none were.
+     *
+     * @param lastRead negative if nothing has been read from the present source
+     */
+    public long ageOfAwaitedNs(long position, long lastRead) {
+        if (bytes(position) == 0) {
+            return 0;
+        }
+        long ageNs = ageNs(position);
+        if (lastRead >= 0) {
+            return Math.max(ageNs, ageNs(lastRead));
+        }
+        return remembered.find(position, sample) ? ageNs : CommitTimes.MAX_AGE_NS;
+    }
+
+    /**
      * For each message of a live reader, in order: whether it has waited too long. Reading the boot clock costs about as much as
      * handing a message over, so it is read only after the kernel's tick has changed.
      */
