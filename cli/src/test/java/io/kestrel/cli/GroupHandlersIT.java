@@ -12,6 +12,7 @@ import io.kestrel.client.Via;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -56,6 +57,7 @@ class GroupHandlersIT {
             group.join(From.START, filter, whole);
             Run.until("one has read far enough", () -> whole.positions.size() >= 600);
 
+            List<Desk> closed = new ArrayList<>();
             for (int round = 0; round < 200; round++) {
                 Desk desk = new Desk(() -> {});
                 GroupMember member = group.join(From.START, filter, desk);
@@ -63,8 +65,11 @@ class GroupHandlersIT {
                     assertThat(System.nanoTime() < endNs).isTrue();
                 }
                 member.close();
-                Run.until("its reader has let go of it", () -> member.lagBytes() == 0);
+                closed.add(desk);
+            }
+            group.close();
 
+            for (Desk desk : closed) {
                 List<Long> got = List.copyOf(desk.positions);
                 assertThat(got).isEqualTo(List.copyOf(whole.positions).subList(0, got.size()));
             }

@@ -35,12 +35,12 @@ class RandomMember implements GroupMember.Handler {
 
     volatile GroupMember member;
     volatile RuntimeException failure;
-    volatile boolean isBlocked;
     volatile boolean lacksSource;
 
     private final int firstBadCall;
     private final CountDownLatch release;
     private final AtomicBoolean isInCall = new AtomicBoolean();
+    private volatile boolean isBlocked;
     private int calls;
     private boolean isBehind;
 
@@ -58,7 +58,7 @@ class RandomMember implements GroupMember.Handler {
 
     /** Whether it is owed every further entry and notice. */
     boolean isListening() {
-        return failure == null && !isBlocked && habit != Habit.IS_CLOSED_BY_ANOTHER_THREAD;
+        return failure == null && !(isBlocked && release.getCount() > 0) && habit != Habit.IS_CLOSED_BY_ANOTHER_THREAD;
     }
 
     /** Those are the positions that a lone subscriber with its start and its filter is given. */
