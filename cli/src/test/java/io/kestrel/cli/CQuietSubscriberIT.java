@@ -81,7 +81,8 @@ class CQuietSubscriberIT {
             Path key = cluster.addKey("reader", "--role=subscribe");
             Run relay = startRelay(cluster, socket);
             publish(kestrel.gateway(1), 8);
-            Run driver = library.run("driver", "subscriber", socket, key, Run.PATIENCE.toMillis(), CDriver.FROM_NUMBER, 2);
+            Run driver =
+                    library.run("driver", "subscriber", socket, key, Run.PATIENCE.toMillis(), CDriver.FROM_NUMBER, 2);
             try (CDriver next = new CDriver(driver).opened()) {
                 relay.close();
                 long second = publish(kestrel.gateway(2), 8);
