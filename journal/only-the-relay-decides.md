@@ -23,6 +23,7 @@ So one difference remains. Behind a message that has timed out on a full cluster
 The relay may refuse a message just before its deadline, and be frozen before the library sees that. Its caller is then told *unknown*, and the message would be freed all the same.
 A margin does not help against a freeze. A compare-and-set on a shared word would leave the library waiting for a frozen relay's record.
 So a refusal names its offer, and the library ignores one that comes too late, with those behind it. After a run of refusals the relay waits until the library has read them, and goes on from the first offer that it still has.
+`CGatewayIT.refusalThatCrossesItsMessagesTimeoutIsIgnoredAndTheMessageGetsIn` makes that happen, by hiding a deadline from the relay.
 
 A message behind one whose refusal did reach the caller is freed whatever its deadline. It could never get in, and the library takes no offer until it has gone.
 

@@ -8,6 +8,7 @@
  *   send COUNT LENGTH             offers so many new messages on the client's own topic; length 0 varies it
  *   stop                          ends the sending, and prints "drained" once every message has had its outcome
  *   next                          prints kestrel_next_seq
+ *   postpone                      hides from the relay that the oldest offer has timed out
  *   pause                         does not poll until the next line
  *   scribble SEED                 overwrites parts of the shared memory, and ends at the next line without closing
  */
@@ -99,6 +100,10 @@ static bool obey_line(void) {
         is_stopping = true;
     } else if (strcmp(line, "next\n") == 0) {
         printf("next %" PRId64 "\n", kestrel_next_seq(gateway));
+    } else if (strcmp(line, "postpone\n") == 0) {
+        struct link *link = link_of_handle();
+        void *oldest = link->region->large_ring + link->hello.first_offer % LARGE_RING_BYTES;
+        ((struct offer *)oldest)->deadline_ns = INT64_MAX;
     } else if (strcmp(line, "pause\n") == 0) {
         puts("paused");
         fflush(stdout);

@@ -137,6 +137,32 @@ class CGatewayIT {
         }
     }
 
+    /** To the library, a relay that does not see the deadline is one that was frozen just after it had looked. */
+    @Test
+    void refusalThatCrossesItsMessagesTimeoutIsIgnoredAndTheMessageGetsIn() throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.started(3, Archives.SMALL_DISK, "gateway_timeout=10m");
+                CRelay relay = new CRelay(library, cluster);
+                Kestrel kestrel = cluster.connect(Via.UDP)) {
+            CDriver gateway = CDriver.untilStarted(() -> relay.driver("gateway", 3000, 2));
+            long end = Archives.fill(cluster, 1);
+            double refusals = cluster.metric("kestrel_refused_for_room_total");
+            relay.run.signal("STOP");
+            gateway.tell("offer 1 -1 60000 0").awaitLine("unknown 1");
+            gateway.tell("postpone\nnext").awaitLine("next 2");
+            relay.run.signal("CONT");
+            Run.until(
+                    "it has been refused again and again",
+                    () -> cluster.metric("kestrel_refused_for_room_total") > refusals + 5
+                            || kestrel.holder(2).lastSequenced() == 1);
+
+            cluster.run("expire", "--before", end, "--yes").succeeds();
+
+            Run.until("it gets in", () -> kestrel.holder(2).lastSequenced() == 1);
+            assertThat(gateway.tell("next").awaitLines("next", 2)).containsOnly("next 2");
+            assertThat(gateway.lines("refused")).isEmpty();
+        }
+    }
+
     @Test
     void twinThatWaitsOnAFullClusterStaysWithinItsShareOfTheRelaysHeap() {
         try (ProcessCluster cluster = ProcessCluster.started(3, Archives.SMALL_DISK);
