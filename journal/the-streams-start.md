@@ -36,6 +36,9 @@ The same change closed a race that had been seen by reading: the answering and t
 
 This shows readers nothing new: a node has always served what is on its own disk. It makes the other nodes agree with that one, and wait for it when it is down.
 
+We tried it on real processes. 0.3.0 logged such a start, and four of eight replays began at number 601. After a rolling upgrade three of six still did. After `raise-version` all eight began at 1, and a backup was whole.
+In an earlier try, one of 0.3.0's replays began at 201 with no restart at all. We did not trace that; an answer that was out of date would explain it.
+
 ## Copying from a standby
 
 Every reading of a peer now has the standbys as a last resort, where there were two lists. A fresh copy starts at a standby's start only as far back as its own budget would keep. Otherwise a small voter would copy a far standby's terabytes before it could vote, only to delete them.
