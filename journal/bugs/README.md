@@ -613,3 +613,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-1312: messages that came by a sweep passed for fresh](wrong-1312-swept-messages-passed-for-fresh.md)
 - [wrong-1313: a replay's lag dropped to nothing between two datagrams](wrong-1313-a-replays-lag-dropped-to-nothing.md)
 - [wrong-1315: a C subscriber from the next number skipped events](wrong-1315-a-c-subscriber-from-a-number-skipped-events.md)
+- [hang-1073: C sessions locked others out of their relay](hang-1073-c-sessions-locked-a-relay.md)

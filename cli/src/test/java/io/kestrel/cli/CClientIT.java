@@ -34,6 +34,7 @@ import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.transport.HolderQuery;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -406,6 +408,53 @@ class CClientIT {
                 .extracting(line -> field(line, 5))
                 .isEqualTo(LongStream.rangeClosed(1, count).boxed().toList());
         assertThat(relay.stderr()).contains("Ended a C client's session").doesNotContain("Exception");
+    }
+
+    /** That heap holds eight sessions, and the relay keeps an unattended gateway's for two hours. */
+    @Test
+    void gatewayThatKeepsCrashingLocksNobodyOutAndCostsAPausedOneNothing() throws IOException {
+        Path patient = Files.writeString(
+                cluster.folder.resolve("patient.toml"),
+                Files.readString(cluster.file).replaceAll("(?m)^gateway_timeout.*$", "gateway_timeout = \"1h\""));
+        relay.close();
+        cluster.environment.putAll(
+                Map.of("KESTREL_JAVA_OPTS", "-Xms64m -Xmx64m", "KESTREL_CLUSTER", patient.toString()));
+        try (Run _ = CRelay.start(cluster, relayPort, socket)) {
+            CDriver paused = gateway(96).opened().tell("pause");
+            paused.awaitLine("paused");
+            int generation = kestrel.holder(96).generation();
+
+            for (int crash = 0; crash < 12; crash++) {
+                gateway(97).opened().close();
+            }
+
+            subscriber(key, FROM_LIVE, 0).opened();
+            paused.tell("offer 1 -1 10 0").awaitLine("sequenced 1");
+            assertThat(kestrel.holder(96).generation()).isEqualTo(generation);
+        } finally {
+            cluster.environment.clear();
+        }
+    }
+
+    @Test
+    void subscribersBeyondTheRelaysDescriptorsAreTurnedAwayAndTheOthersGoOn() throws Exception {
+        try (Run _ = relay) {
+            CDriver first = subscriber(key, FROM_LIVE, 0, 98, 98).opened();
+            long open = new File("/proc/" + relay.process.pid() + "/fd").list().length;
+            new Run(
+                            cluster.folder,
+                            new ProcessBuilder("prlimit", "--pid=" + relay.process.pid(), "--nofile=" + (open + 40)))
+                    .succeeds();
+
+            List<CDriver> crowd = Stream.generate(() -> driver("subscriber", socket, key, 10_000, FROM_LIVE, 0))
+                    .limit(25)
+                    .toList();
+
+            assertThat(crowd.stream().map(driver -> driver.awaitLine("")))
+                    .anyMatch(line -> line.contains("as its descriptors allow"));
+            cluster.publish(98, "order\n");
+            first.awaitLine("message");
+        }
     }
 
     @Test

@@ -84,10 +84,16 @@ public final class CHost implements AutoCloseable {
             } else {
                 host.budget()
                         .reserve(SESSION)
-                        .ifPresentOrElse(shortage -> turnAway(memory, "The relay " + shortage), () -> start(memory));
+                        .ifPresentOrElse(shortage -> onFull(memory, shortage), () -> start(memory));
             }
         }
         sessions.forEach(Session::stop);
+    }
+
+    /** The newcomer asks again in a second, and finds the places of any that have given way. */
+    private void onFull(Memory.Region newcomer, String shortage) {
+        sessions.forEach(session -> session.giveWayIfSpent(sessions));
+        turnAway(newcomer, "The relay " + shortage);
     }
 
     private boolean freeIfFinished(Session session) {

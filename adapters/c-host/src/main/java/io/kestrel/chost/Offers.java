@@ -3,6 +3,7 @@ package io.kestrel.chost;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
+import io.kestrel.log.Budget;
 import io.kestrel.transport.Request;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -35,8 +36,10 @@ final class Offers implements Publisher.Listener {
     private static final long GO_BACK_NS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int OFFERS_PER_POLL = 1024;
 
-    /** The publisher may come to keep a copy of all that is in flight, so that must fit in a session's share of the heap. */
-    private static final int MAX_IN_FLIGHT_BYTES = 3584 << 10;
+    /** The publisher may come to keep a copy of all that is in flight, so that must fit in what a session has reserved, or has borrowed besides. */
+    private static final int RESERVED_BYTES = 2 << 20;
+
+    private static final int BORROWED_BYTES = 3 << 19;
 
     /** What such a copy takes on the heap, beyond the offer's size in the ring. */
     private static final int COPY_OVERHEAD_BYTES = 256;
@@ -55,6 +58,7 @@ final class Offers implements Publisher.Listener {
     private final UnsafeBuffer buffer;
     private final Outlet outlet;
     private final Connection connection;
+    private final Budget.Loan loan;
     private final boolean isTwin;
     private final long earlyNs;
     /** A library of release 0.3.0 takes every refusal, and does not show its first offer. */
@@ -81,7 +85,8 @@ final class Offers implements Publisher.Listener {
     /** No higher number has a copy that may yet get in, unless it is in flight. */
     private long lastUnsettled;
 
-    Offers(Hello hello, Region region, Outlet outlet, Connection connection) {
+    Offers(Hello hello, Region region, Outlet outlet, Connection connection, Budget budget) {
+        this.loan = budget.newLoan();
         this.region = region;
         this.buffer = region.buffer;
         this.outlet = outlet;
@@ -112,6 +117,9 @@ final class Offers implements Publisher.Listener {
         for (; !isTwin && inFlight > 0 && isDueRetry(awaited); work++) {
             publisher.timeOutOldest(seqAt(awaited));
         }
+        if (inFlight == 0) {
+            loan.resize(0);
+        }
         // As in Java, a grant stands for a cluster that answers in time.
         boolean isOverdue = answered != offered && isPastDeadline(answered);
         showCredit(Math.min(connection.creditBytes(), isOverdue ? Request.FIRST_CREDIT_BYTES : Long.MAX_VALUE));
@@ -130,6 +138,7 @@ final class Offers implements Publisher.Listener {
     /** No further outcome is wanted. */
     void close() {
         state = State.CLOSED;
+        loan.resize(0);
     }
 
     @Override
@@ -195,7 +204,9 @@ final class Offers implements Publisher.Listener {
     }
 
     private boolean hasRoomInFlight() {
-        return inFlight < window && taken - awaited + (long) inFlight * COPY_OVERHEAD_BYTES < MAX_IN_FLIGHT_BYTES;
+        long bytes = taken - awaited + (long) inFlight * COPY_OVERHEAD_BYTES;
+        return inFlight < window
+                && (bytes < RESERVED_BYTES || (bytes < RESERVED_BYTES + BORROWED_BYTES && loan.resize(BORROWED_BYTES)));
     }
 
     /** Returns false if the offer must wait. */

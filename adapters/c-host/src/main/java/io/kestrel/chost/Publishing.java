@@ -67,7 +67,7 @@ final class Publishing implements Role {
         this.saved = hello.holder().orElse(null);
         this.firstPollMark = region.pollMark();
         this.connection = new Connection(host, network, cluster, hello.key, OPTIONS);
-        this.offers = new Offers(hello, region, outlet, connection);
+        this.offers = new Offers(hello, region, outlet, connection, host.budget());
     }
 
     @Override
@@ -83,6 +83,11 @@ final class Publishing implements Role {
         }
         busyNs = work > 0 ? atNs : busyNs;
         return work;
+    }
+
+    @Override
+    public int openClient() {
+        return isOpen ? client : NO_CLIENT;
     }
 
     private int pollOpening() {

@@ -11,6 +11,7 @@ import io.kestrel.transport.Worker;
 import io.kestrel.transport.os.WorkerThread;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -48,7 +49,17 @@ final class Session implements Worker {
     private long pollMark;
     private long polledNs;
     private volatile boolean isStopped;
+
+    /** Null until it has opened a gateway. */
+    private volatile Opening opening;
+
+    /** Whether its program has not polled for so long that it may be dead, and for so long that the stream has said so. */
+    private volatile boolean seemsDead;
+
+    private volatile boolean isReportedSilent;
     private volatile boolean isFinished;
+
+    private record Opening(int client, long timeNs) {}
 
     private Session(Memory.Region mapping, Host shared, OwnRelay relay) {
         this.mapping = mapping;
@@ -85,6 +96,24 @@ final class Session implements Worker {
             mapping.close();
         }
         return frees;
+    }
+
+    /**
+     * For the host's thread, in a full relay: has this dropped if its gateway has stopped polling, and nothing more can be lost by that. A resume
+     * may cancel a gateway's orders, so this one must have been reported as silent, or have a successor, or never have opened.
+     */
+    void giveWayIfSpent(List<Session> all) {
+        Opening own = opening;
+        if (seemsDead
+                && !Hello.isSubscribers(region)
+                && (isReportedSilent || own == null || all.stream().anyMatch(other -> other.succeeds(own)))) {
+            isStopped = true;
+        }
+    }
+
+    private boolean succeeds(Opening earlier) {
+        Opening own = opening;
+        return own != null && own.client == earlier.client && own.timeNs > earlier.timeNs;
     }
 
     /** For the host's thread: has the session dropped, and waits for that. */
@@ -124,6 +153,9 @@ final class Session implements Worker {
             pulse(nowNs);
         }
         int work = role.poll(nowNs, nowNs - polledNs);
+        if (opening == null && role.openClient() != Role.NO_CLIENT) {
+            opening = new Opening(role.openClient(), nowNs);
+        }
         outlet.publish();
         return work;
     }
@@ -148,6 +180,8 @@ final class Session implements Worker {
         }
         pulsedNs = nowNs;
         region.pulse(nowNs);
+        seemsDead = nowNs - polledNs >= MIN_LEASE_NS;
+        isReportedSilent = nowNs - polledNs > cluster.settings().gatewayTimeoutNs() + MIN_LEASE_NS;
     }
 
     private void onFailure(Throwable failure) {
