@@ -7,6 +7,8 @@
 **Fix.** An ended publisher resends every kept message that somebody awaits, to be compared, whatever its number. It has no token by then, so the leader cannot append the copy. The rule also covers a retry that was offered just before the end, a twin that is shut out, and a gateway that a loss has ended.
 Leaving out the short cut for ended gateways would have missed the first of those.
 
+The first form of this fix broke 7 of 150 random simulations, which had not been run on it. A shut-out twin's copies now reached the leader, whose answer to a request without a token is `FENCED`, and the twin passed that on in place of its own end. Sending such a copy also advanced the next number.
+
 **Cost.** One round trip for such a retry. In an outage it waits for its timeout.
 
 **Test.** `EndedGatewayTest.firstRetryOfAMessageThatTimedOutBeforeTheFenceIsAnsweredFromTheLog`.

@@ -171,7 +171,8 @@ record MessageSettler(Outbox outbox, Ring ring, Credit credit, LateAnswers lateA
             Failure why = switch (kind) {
                 case SHUT_OUT -> Failure.SHUT_OUT;
                 case OPEN_AGAIN -> Failure.OPEN_AGAIN;
-                default -> Failure.FENCED;
+                // A twin that is shut out asks without a token, and is then answered like anyone who holds nothing.
+                default -> publisher.endedBy().filter(Failure.SHUT_OUT::equals).orElse(Failure.FENCED);
             };
             publisher.end(why);
             return why;

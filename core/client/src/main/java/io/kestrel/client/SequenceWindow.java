@@ -183,7 +183,8 @@ final class SequenceWindow {
             firstAhead = lastAhead == 0 ? seq : firstAhead;
             lastAhead = seq;
         } else if ((flags & Outbox.SKIPPED) == 0) {
-            offered = Math.max(offered, seq);
+            // What an ended publisher sends is only compared, and takes no number.
+            offered = end == null ? Math.max(offered, seq) : offered;
         } else {
             // The caller goes on, so find out at once whether the gap has been filled.
             gapProbeDueNs = Long.MIN_VALUE;
