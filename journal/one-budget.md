@@ -30,6 +30,7 @@ All but the last two were rejected by reasoning, and not built.
 ## What is easy to get wrong
 
 - A reader must always take the rest of an unfinished batch, whatever its room, as it can free nothing before that is whole. So a session reserves for the longest batch.
+  The first test of that passed with the rule switched off, as two lanes never make a batch of over 256 KiB. It now has nine.
 - The window counted an empty datagram as about 50 bytes, while it took over 150 of the heap, or a jumbo frame's 9,000 if that buffer was reused. Room is now counted in heap, and spare buffers are kept by size.
 - A source kept the furthest limit that it had been offered. It now follows a filtered reader's latest offer. A source of 0.3.0 does not, and the reader then drops what it cannot hold.
 - The first run of the check's case after the fix proved less than it seemed to. Its 3,000 readers share one process, whose own budget now holds them back, so the nodes were never asked for much. The run below with
@@ -52,6 +53,11 @@ The launcher's heap and collector, on one 32-core host at a load average of abou
 
 The first column's first and fourth rows were run again here, and its others are the check's.
 
+`CrowdsIT`'s 400 readers took 229 MiB with every loan granted, where it allows 115. `bench/fan-out symbols` and a real distant reader at the peak have not been timed since, as the host was never quiet.
+No run has yet taken a cluster to all of its limits at once.
+
 ## What is not in the budget
 
 Memory outside the heap has a bound for each thread or lane, which [the table](../docs/internals/limits.md#7-overload-pushes-back) lists, and no common one. A node's descriptors do not grow with its sessions, so only a relay counts them.
+
+A reader that joins still has each stride that it reads marked again for all readers, and one that leaves costs a copy of each of its topics' lists. Both grow with the square of a crowd that comes or goes one by one.

@@ -117,7 +117,8 @@ final class Offers implements Publisher.Listener {
         for (; !isTwin && inFlight > 0 && isDueRetry(awaited); work++) {
             publisher.timeOutOldest(seqAt(awaited));
         }
-        if (inFlight == 0) {
+        // While it goes back, the publisher may still keep copies of offers that are no longer in flight.
+        if (inFlight == 0 && areAnswered()) {
             loan.resize(0);
         }
         // As in Java, a grant stands for a cluster that answers in time.

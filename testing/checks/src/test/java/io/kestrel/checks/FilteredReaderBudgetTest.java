@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static io.kestrel.sim.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Budget;
@@ -18,11 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** What filtered readers borrow from their own process's budget, and from their source's. */
 class FilteredReaderBudgetTest {
-    private final Rig rig = new Rig(Rig.realisticSettings(Map.of()));
+    private final Rig rig =
+            new Rig(Rig.realisticSettings(Map.of()).toBuilder().lanes(9).build());
     private final Machine host = rig.fabric.addMachine();
     private final Program program = host.start("readers");
     private final Budget budget = program.host().budget();
@@ -66,24 +69,23 @@ class FilteredReaderBudgetTest {
         assertThat(budget.lentBytes()).isZero();
     }
 
-    /** The leader is held up while the gateways publish, so that it makes batches of a whole stride. */
+    /** The leader is held up while the gateways publish, so that one batch has a long message from each of its lanes. */
     @Test
     void readerThatCanBorrowNothingStillReadsBatchesThatAreLongerThanItsRoom() {
-        List<Sender> senders = IntStream.rangeClosed(1, 12)
-                .mapToObj(client ->
-                        new Sender(rig, rig.outside, client).awaitOpen().publish(1))
+        List<Publisher> gateways = IntStream.rangeClosed(1, 12)
+                .mapToObj(client -> new Sender(rig, rig.outside, client).awaitOpen().publisher)
                 .toList();
+        UnsafeBuffer payload = new UnsafeBuffer(new byte[60_000]);
         rig.holdAtLeader("core", 10 * MS);
-        senders.forEach(
-                sender -> assertThat(Stream.generate(sender::offer).limit(100)).containsOnly(true));
-        rig.await("all are in", () -> senders.stream().allMatch(sender -> sender.positions.size() == 101));
+        gateways.forEach(gateway -> gateway.offer(payload, 0, payload.capacity()));
+        rig.await("all are in", () -> gateways.stream().allMatch(gateway -> gateway.lastSequenced() == 1));
         takeAllOf(budget);
         Arrays.stream(rig.programs).forEach(node -> takeAllOf(node.host().budget()));
         moveAway(0.02);
 
         Reader reader = new Reader().polledByAThread();
 
-        rig.await("it has read all", () -> reader.read.size() == 12 * 101);
+        rig.await("it has read all", () -> reader.read.size() == gateways.size());
     }
 
     @Test
