@@ -76,9 +76,14 @@ class BothClientsIT {
                 Sender sender = open(language, cluster, relay, TIMEOUT);
                 Kestrel witness = cluster.connect(Via.UDP)) {
             long end = Archives.fill(cluster, 1);
+            double refusals = cluster.metric("kestrel_refused_for_room_total");
             signal(sender.path(), "STOP");
             assertThat(sender.publish(1, 60_000, 0)).isEqualTo("unknown");
             signal(sender.path(), "CONT");
+            Run.until(
+                    "it is resent by itself",
+                    () -> cluster.metric("kestrel_refused_for_room_total") > refusals + 5
+                            || witness.holder(CLIENT).lastSequenced() == 1);
             assertThat(sender.publish(1, 60_000, 0)).isIn("unknown", "sequenced");
 
             cluster.awaitHealthy();

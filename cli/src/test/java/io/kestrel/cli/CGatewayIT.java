@@ -172,11 +172,11 @@ class CGatewayIT {
             long idleBytes = relay.run.liveHeapBytes("Total");
             double refusals = cluster.metric("kestrel_refused_for_room_total");
 
-            twin.tell("send 100000 8");
+            twin.tell("send 100000 500");
 
             Run.until(
                     "the twin has been turned down again and again",
-                    () -> cluster.metric("kestrel_refused_for_room_total") > refusals + 30);
+                    () -> cluster.metric("kestrel_refused_for_room_total") > refusals + 100);
             assertThat(relay.run.liveHeapBytes("Total") - idleBytes).isLessThan(4 << 20);
         }
     }
