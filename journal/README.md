@@ -338,3 +338,4 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [An independent check of the fixes since 900b635e](check-of-the-fixes-since-900b635e.md)
 - [Deleting wire version 8](deleting-version-8.md)
 - [The stream's start](the-streams-start.md)
+- [Messages that do not fit a packet](messages-that-do-not-fit.md)

@@ -124,9 +124,9 @@ int64_t kestrel_last_sequenced(const kestrel_gateway *gateway);
 int64_t kestrel_next_seq(const kestrel_gateway *gateway);
 
 /*
- * Offers a message of 1 byte to 64 KiB, of which a topic takes 8. A number that is in the stream already gets its
- * first position, if the bytes and the topic are the same. As much may be unanswered as the leader's credit allows, and
- * at most 4 MiB or 32,768 messages.
+ * Offers a message of 1 to 65,526 bytes. A number that is in the stream already gets its first position, if the bytes
+ * and the topic are the same. Such a retry may have 64 KiB, of which a topic takes 8. As much may be unanswered as the
+ * leader's credit allows, and at most 4 MiB or 32,768 messages.
  */
 kestrel_offered kestrel_offer(kestrel_gateway *gateway, int64_t seq, int64_t topic, const void *bytes, size_t length);
 

@@ -51,7 +51,7 @@ static kestrel_offered offer(int64_t seq, int64_t topic, size_t length, int salt
 static void send_what_is_due(void) {
     int64_t now_ns = kestrel_link_now_ns(link_of_handle());
     while (unsent > 0 && (send_length != 0 || now_ns >= send_due_ns)) {
-        size_t varied = (size_t)(next_seq % 50 == 0 ? 65528 - next_seq % 999 : 1 + next_seq * 37 % 300);
+        size_t varied = (size_t)(next_seq % 50 == 0 ? 65526 - next_seq % 999 : 1 + next_seq * 37 % 300);
         if (offer(next_seq, client, send_length != 0 ? send_length : varied, 0) != KESTREL_ACCEPTED) {
             return;
         }

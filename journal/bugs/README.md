@@ -614,3 +614,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-1313: a replay's lag dropped to nothing between two datagrams](wrong-1313-a-replays-lag-dropped-to-nothing.md)
 - [wrong-1315: a C subscriber from the next number skipped events](wrong-1315-a-c-subscriber-from-a-number-skipped-events.md)
 - [hang-1073: C sessions locked others out of their relay](hang-1073-c-sessions-locked-a-relay.md)
+- [hang-1064: one accepted message stopped every SoupBinTCP reader, or both MoldUDP64 lines](hang-1064-one-message-stopped-readers-and-lines.md)

@@ -24,10 +24,9 @@ SIZES = [
     (0.86, 40, 200),
     (0.99, 200, 1400),
     (0.9995, 1400, 8000),
-    (0.9999, 8000, 65536),
-    (1, 65536, 65536),
+    (0.9999, 8000, 65526),
+    (1, 65526, 65526),
 ]
-MAX_BYTES_WITH_TOPIC = 65528
 STREAM_EVENTS = "opened", "closed", "silent", "time"
 MAX_UNANSWERED = 4000
 DEFAULT_TIMEOUT_S = 5
@@ -44,7 +43,7 @@ def payload(client, seq, variant=0, scale=1):
     head = b"%d:%d:%d:" % (variant, seq, client)
     chance = int.from_bytes(hashlib.blake2b(head, digest_size=12).digest(), "big")
     low, high = next((low, high) for share, low, high in SIZES if (chance & 0xFFFFF) / 0x100000 < share)
-    size = min(65536, (low + (chance >> 20) % (high - low + 1)) * scale)
+    size = min(65526, (low + (chance >> 20) % (high - low + 1)) * scale)
     at = (chance >> 60) % (1 << 17)
     return (head + FILLER[at : at + size])[:size]
 
@@ -126,8 +125,6 @@ class Gateway:
 
     def offer(self, seq, now):
         message = payload(self.client, seq, self.variants[seq], self.scale)
-        if self.topic is not None:
-            message = message[:MAX_BYTES_WITH_TOPIC]
         self.log.write(f"S {now:.4f} {seq} {digest(message, self.topic)}\n")
         self.waiting.append(seq)
         return message

@@ -25,8 +25,8 @@ def runaway(cluster):
     """A gateway publishes all that it can, beside light ones on its `Kestrel` and on another; then commits stop."""
     cluster.found(segment="16MiB", disk_budget="256MiB", expire_by_size="true")
     followers = cluster.roles()[1:]
-    apart = under_way(cluster.clients.gateways(90, "11:120:1:200", "12:1400:1:200", "13:65536:1:5"))
-    beside = under_way(cluster.clients.gateways(90, "1:120:2:0", "2:120:1:200", "3:65536:1:5"))
+    apart = under_way(cluster.clients.gateways(90, "11:120:1:200", "12:1400:1:200", "13:65526:1:5"))
+    beside = under_way(cluster.clients.gateways(90, "1:120:2:0", "2:120:1:200", "3:65526:1:5"))
     flooded = span(8)
     memory_kib = cluster.nodes(cluster.ids, "memory")
     cluster.nodes(followers, "pause")

@@ -130,7 +130,7 @@ final class ScheduleRows {
         long atNs = nanoseconds(row, "at_us");
         long gateway = row.whole("gateway", Long.MIN_VALUE, Long.MAX_VALUE);
         int count = (int) row.whole("count", 0, Integer.MAX_VALUE);
-        int bytes = (int) row.whole("bytes", 1, Geometry.MAX_PAYLOAD_BYTES);
+        int bytes = (int) row.whole("bytes", 1, Geometry.MAX_NEW_BYTES);
         long overNs = nanoseconds(row, "over_us");
         if (atNs < lastAtNs) {
             throw row.complaint("at_us", "sort the rows by at_us");

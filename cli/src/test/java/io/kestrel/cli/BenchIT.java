@@ -53,7 +53,7 @@ class BenchIT {
         Files.writeString(folder.resolve("rows.csv"), """
                 at_us,gateway,count,bytes,over_us
                 0,0,1000,120,1000000
-                0,1,100,65536,500000
+                0,1,100,65526,500000
                 200000,2,50000,1,0
                 200000,0,500,3000,100
                 """);

@@ -240,11 +240,13 @@ class CClientIT {
     void gatewayIsToldOfDuplicatesConflictsMistakesAndItsSuccessor() {
         Path own = cluster.addKey("thirty", "--role=publish", "--client=30");
         CDriver gateway = driver("gateway", socket, own, PATIENT_MS, 30).opened();
-        long position = field(gateway.tell("offer 1 30 65528 0").awaitLine("sequenced 1"), 2);
-        gateway.tell("offer 1 30 65528 0").awaitLine("sequenced 1 " + position + " 1");
-        gateway.tell("offer 1 30 65528 1").awaitLine("refused 1 " + CONFLICT);
+        long position = field(gateway.tell("offer 1 30 65526 0").awaitLine("sequenced 1"), 2);
+        gateway.tell("offer 1 30 65526 0").awaitLine("sequenced 1 " + position + " 1");
+        gateway.tell("offer 1 30 65526 1").awaitLine("refused 1 " + CONFLICT);
         gateway.tell(
-                "offer 3 30 1 0\noffer 2 31 1 0\noffer 2 30 65529 0\noffer 2 30 0 0\noffer 0 30 1 0\noffer 2 -1 65536 0");
+                "offer 3 30 1 0\noffer 2 31 1 0\noffer 2 30 65529 0\noffer 2 30 0 0\noffer 0 30 1 0\noffer 2 -1 65527 0");
+        gateway.awaitLine("refused 2 2");
+        gateway.tell("offer 2 -1 65526 0");
         gateway.awaitLine("sequenced 2");
         assertThat(gateway.lines("not-accepted"))
                 .extracting(line -> field(line, 1))

@@ -44,7 +44,7 @@ record CDriver(Run run) implements AutoCloseable {
     }
 
     static int variedLength(long seq) {
-        return (int) (seq % 50 == 0 ? 65_528 - seq % 999 : 1 + seq * 37 % 300);
+        return (int) (seq % 50 == 0 ? 65_526 - seq % 999 : 1 + seq * 37 % 300);
     }
 
     /** For a program with a short timeout, within which a loaded host may not let it open. */

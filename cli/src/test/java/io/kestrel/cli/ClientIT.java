@@ -47,7 +47,7 @@ class ClientIT {
     @ParameterizedTest
     @EnumSource(names = {"SHM", "UDP"})
     void theSmallestAndLargestMessagesArriveWhole(Via via) {
-        byte[] largest = new byte[64 << 10];
+        byte[] largest = new byte[65_526];
         new SplittableRandom(1).nextBytes(largest);
         try (Kestrel kestrel = cluster.connect(via)) {
             Subscription live = kestrel.subscribe(From.LIVE);

@@ -37,7 +37,7 @@ final class MoldClient implements MoldUDP64ClientStatusListener, AutoCloseable {
     private int passed;
     private boolean isReadingLine;
 
-    MoldClient(InetSocketAddress line, int requestPort) throws IOException {
+    MoldClient(InetSocketAddress line, int requestPort, long first) throws IOException {
         DatagramChannel listening = open(line);
         if (line.getAddress().isMulticastAddress()) {
             listening.join(line.getAddress(), NetworkInterface.getByName("lo"));
@@ -47,7 +47,8 @@ final class MoldClient implements MoldUDP64ClientStatusListener, AutoCloseable {
                 open(new InetSocketAddress("127.0.0.1", 0)),
                 new InetSocketAddress("127.0.0.1", requestPort),
                 message -> texts.add(StandardCharsets.US_ASCII.decode(message).toString()),
-                this);
+                this,
+                first);
     }
 
     static DatagramChannel open(InetSocketAddress address) throws IOException {

@@ -51,7 +51,7 @@ class MoldIT {
     }
 
     @Test
-    void multicastLinesOutliveLossARelayAndALeaderButNotAMessageThatDoesNotFit(@TempDir Path folder) {
+    void multicastLinesOutliveLossARelayALeaderAndAnyMessage(@TempDir Path folder) {
         String script = "ip link set lo up && echo isolated >&2 && exec \"$0\" \"$@\"";
         List<String> command = new ArrayList<>(List.of("env", "unshare", "-rn", "sh", "-c", script));
         command.add(ProcessHandle.current().info().command().orElseThrow());
@@ -116,8 +116,7 @@ class MoldIT {
             gateway = kestrel.gateway(CLIENT);
             other = kestrel.gateway(CLIENT + 1);
             for (int line = 0; line < relays.length; line++) {
-                clients.add(
-                        new MoldClient(new InetSocketAddress(host, port + PORTS * line + 2), port + PORTS * line + 1));
+                clients.add(receiver(line, 1));
             }
         }
 
@@ -127,12 +126,44 @@ class MoldIT {
                     Lines lines = new Lines(cluster, "239.192.0.9")) {
                 lines.followThroughFaults();
 
-                assertThat(lines.publish("x".repeat(1450)).join()).isInstanceOf(Outcome.Sequenced.class);
-                lines.gateway.publish(new byte[1451 + TRAILER.length()]);
-                lines.gateway.publish(new byte[100]);
-
-                lines.awaitEnd("oversize " + (lines.published.size() + 1));
+                for (int bytes : new int[] {1450, 1451, 65_485, 100}) {
+                    assertThat(lines.publish("x".repeat(bytes)).join()).isInstanceOf(Outcome.Sequenced.class);
+                }
+                lines.awaitAll();
+                lines.goOnInANewSessionAfter("oversize", 65_486, 1);
+                lines.goOnInANewSessionAfter("empty", 0, 0);
             }
+        }
+
+        /** One line's relay is down when the message comes. The receivers are told of the end, and new ones start after it. */
+        void goOnInANewSessionAfter(String kind, int bytes, int restarted) throws IOException {
+            String ended = session(0);
+            relays[restarted].close();
+            long number = gateway.publish(new byte[bytes + TRAILER.length()]).seq();
+            startRelay(restarted);
+            await("the end of the session", client -> client.hasEnded);
+            for (int line = 0; line < relays.length; line++) {
+                Run relay = relays[line];
+                Run.until("the reason in the log", () -> relay.stderr().contains(kind + " " + number));
+                assertThat(clients.get(line).texts).isEqualTo(published);
+                clients.get(line).close();
+                clients.set(line, receiver(line, number + 1));
+            }
+
+            published.clear();
+            publishBursts(2);
+            awaitAll();
+            assertThat(session(0)).isEqualTo(session(1)).isNotEqualTo(ended);
+            assertThat(clients).noneMatch(client -> client.hasEnded);
+        }
+
+        /** The last that the relay's log names. */
+        private String session(int line) {
+            return relays[line].stderr().replaceFirst("(?s).* as (?:MoldUDP64 )?session (\\w{10})[,:].*", "$1");
+        }
+
+        private MoldClient receiver(int line, long first) throws IOException {
+            return new MoldClient(new InetSocketAddress(host, port + PORTS * line + 2), port + PORTS * line + 1, first);
         }
 
         void followThroughFaults() throws IOException {
@@ -192,7 +223,7 @@ class MoldIT {
 
         /** The same request is answered when it comes from a listed address. */
         private void requireThatStrangersGetNothing() throws IOException {
-            String session = relays[0].stderr().replaceFirst("(?s).*MoldUDP64 session (\\w+),.*", "$1");
+            String session = session(0);
             ByteBuffer request = ByteBuffer.allocate(20)
                     .put(session.getBytes(StandardCharsets.US_ASCII))
                     .putLong(1)

@@ -265,6 +265,19 @@ class ServiceIT {
         }
     }
 
+    @Test
+    void outputMayFillAMessageThoughAGatewaysMayNot() {
+        String longest = "x".repeat((64 << 10) - 2 * Long.BYTES);
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Kestrel reader = cluster.connect(Via.UDP);
+                Subscription answers = reader.subscribe(From.START, Filter.topic(1));
+                ServiceRunner _ = builder(cluster).start(() -> new Echoing(_ -> {}, () -> {}))) {
+            cluster.publish(1, longest + "\nafter\n");
+
+            assertThat(List.of(next(answers), next(answers))).containsExactly(longest, "after");
+        }
+    }
+
     /** That thread keeps a program alive whose {@code main} has returned. */
     @Test
     void threadOfACopyThatStopsOutlastsItsLastAlert() {

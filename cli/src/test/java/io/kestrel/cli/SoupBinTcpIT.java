@@ -3,16 +3,22 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.kestrel.client.Connection;
 import io.kestrel.client.Delivery;
+import io.kestrel.client.Failure;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Holder;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.Via;
+import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.From;
 import io.kestrel.soupbintcp.Users;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -35,6 +41,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -117,7 +124,8 @@ class SoupBinTcpIT {
     void aMessageThatIsTooLargeEndsTheSessionByNameAndTheReaderCanGoOnAfterIt() throws IOException {
         String largest = "x".repeat(65_534);
         try (SoupClient reader = logInAtNext("feed")) {
-            cluster.pub(largest + "\n" + largest + "x\nafter\n", "--client=20").succeeds();
+            cluster.pub(largest + "\n", "--client=20").failsWith(1, "at most 65526 bytes");
+            publishAsOutputs(20, largest, largest + "x", "after");
             long oversize = reader.first + 1;
 
             assertThat(reader.awaitEnd().texts()).containsExactly(largest);
@@ -130,6 +138,37 @@ class SoupBinTcpIT {
                         .contains("log in again at number " + (oversize + 1));
                 assertThat(resumed.await(1).texts()).containsExactly("after");
             }
+        }
+    }
+
+    /** Only a service's outputs may still be too long for a packet. */
+    private static void publishAsOutputs(int client, String... texts) {
+        List<Long> sequenced = new ArrayList<>();
+        Publisher.Listener listener = new Publisher.Listener() {
+            @Override
+            public void onSequenced(long seq, long position, boolean duplicate) {
+                sequenced.add(seq);
+            }
+
+            @Override
+            public void onFailed(long seq, Failure failure) {
+                throw new AssertionError(failure.reason());
+            }
+        };
+        Host host = Hosts.of(cluster.cluster);
+        Connection.Options options = new Connection.Options(Via.UDP, Run.PATIENCE.toNanos(), 1 << 20);
+        try (Network network = host.networks().get();
+                Connection connection = new Connection(host, network, cluster.cluster, cluster.key(), options)) {
+            Publisher twin = connection.twin(client, listener);
+            twin.carryOutputs();
+            for (String text : texts) {
+                UnsafeBuffer bytes = new UnsafeBuffer(text.getBytes(StandardCharsets.US_ASCII));
+                Run.until(
+                        "it is accepted",
+                        () -> connection.poll() >= 0
+                                && twin.offer(bytes, 0, bytes.capacity()) == Publisher.Offer.ACCEPTED);
+            }
+            Run.until("all are sequenced", () -> connection.poll() >= 0 && sequenced.size() == texts.length);
         }
     }
 
@@ -622,8 +661,8 @@ class SoupBinTcpIT {
                     .putLong(message.timeNs())
                     .put(message.bytes())
                     .array();
-            cluster.pub("x".repeat(65_526) + "\n" + "x".repeat(65_527) + "\n", "--client=22")
-                    .succeeds();
+            cluster.pub("x".repeat(65_526) + "\n", "--client=22").succeeds();
+            publishAsOutputs(22, "x".repeat(65_527));
 
             assertThat(timed.awaitEnd().received).map(packet -> packet.length).containsExactly(expected.length, 65_534);
             assertThat(List.of(

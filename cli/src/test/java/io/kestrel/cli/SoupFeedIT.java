@@ -29,7 +29,8 @@ class SoupFeedIT {
 
     @Test
     void feedHasOneClientsMessagesByItsNumbersAndEndsAtOneThatCannotBeSent() throws IOException {
-        try (ProcessCluster cluster = ProcessCluster.started(3);
+        // Only before version 10 does a gateway get a message in that no packet holds.
+        try (ProcessCluster cluster = ProcessCluster.started(3, "founding_version=9");
                 Kestrel kestrel = cluster.connect(Via.UDP)) {
             addUser(cluster, "own", "--client=" + CLIENT);
             addUser(cluster, "topic", "--topic=" + CLIENT);

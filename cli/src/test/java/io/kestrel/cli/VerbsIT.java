@@ -53,7 +53,7 @@ class VerbsIT {
     @ValueSource(strings = {"shm", "udp"})
     void linesAreBytesNotText(String via) {
         String client = via.equals("shm") ? "--client=1" : "--client=2";
-        List<String> lines = List.of(" ", "\u00ff\u00fe\0", "c\rr", "y".repeat(64 << 10), "no newline");
+        List<String> lines = List.of(" ", "\u00ff\u00fe\0", "c\rr", "y".repeat(65_526), "no newline");
 
         Run pub = cluster.run("pub", "--json", client, "--via", via)
                 .type(String.join("\n", lines).getBytes(StandardCharsets.ISO_8859_1))
@@ -84,8 +84,8 @@ class VerbsIT {
 
     @Test
     void base64SendsExactBytes() {
-        List<String> fitting = List.of("\u00ff\u00fe\0", "crlf\r", "two\nlines", "y".repeat(64 << 10));
-        String input = Stream.concat(fitting.stream(), Stream.of("y".repeat(65_537), "y".repeat(1 << 20)))
+        List<String> fitting = List.of("\u00ff\u00fe\0", "crlf\r", "two\nlines", "y".repeat(65_526));
+        String input = Stream.concat(fitting.stream(), Stream.of("y".repeat(65_527), "y".repeat(1 << 20)))
                 .map(payload -> Base64.getEncoder().encodeToString(payload.getBytes(StandardCharsets.ISO_8859_1)))
                 .collect(Collectors.joining("\n", "not base64!\n", "\n"));
 

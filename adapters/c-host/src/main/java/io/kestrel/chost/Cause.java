@@ -27,6 +27,7 @@ enum Cause {
 
     static Cause of(Failure failure) {
         return switch (failure) {
+            case TOO_LONG -> INVALID;
             case CONFLICT -> CONFLICT;
             case FULL, UNSETTLED -> FULL;
             case AFTER_GAP, SKIPS_AHEAD -> AFTER_GAP;

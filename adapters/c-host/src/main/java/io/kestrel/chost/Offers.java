@@ -159,7 +159,7 @@ final class Offers implements Publisher.Listener {
         if (state == State.GOING_BACK || state == State.CLOSED) {
             return;
         }
-        boolean freesNumber = failure == Failure.FULL || failure == Failure.AFTER_GAP;
+        boolean freesNumber = failure == Failure.FULL || failure == Failure.AFTER_GAP || failure == Failure.TOO_LONG;
         if (freesNumber && !isPastDeadline(answered)) {
             state = State.REFUSING;
             firstRefused = firstRefused == NONE ? answered : firstRefused;
@@ -217,6 +217,16 @@ final class Offers implements Publisher.Listener {
         long seq = seqAt(taken);
         if (offerBytes(length) > offered - taken) {
             throw Ending.damaged();
+        }
+        if (publisher.isTooLong(seq, length)) {
+            if (inFlight > 0) {
+                return false;
+            }
+            // Another twin may have got the same bytes in before the version was raised.
+            answer(isTwin ? Outlet.Kind.UNKNOWN : Outlet.Kind.REFUSED, Cause.INVALID.code(), 0);
+            awaited = answered;
+            taken += offerBytes(length);
+            return true;
         }
         Publisher.Offer offer =
                 publisher.offer(seq, buffer.getLong(at + OFFER_TOPIC), buffer, at + OFFER_HEADER_BYTES, length);

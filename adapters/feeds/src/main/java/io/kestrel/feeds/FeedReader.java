@@ -11,7 +11,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * One session of a feed, for one thread. It hands over every number once and in order, each with at least one byte and no more than the protocol
- * can carry, and all from one history. Where any of that would fail, the session ends.
+ * can carry, and all from one history. Where any of that would fail, the session ends, unless the handler passes over the message.
  */
 public final class FeedReader implements AutoCloseable {
     /** Is called from within {@link #poll}. */
@@ -23,6 +23,11 @@ public final class FeedReader implements AutoCloseable {
          *     packets that are cut there and by size are the same on every relay.
          */
         void onMessage(long number, boolean startsBatch, DirectBuffer buffer, int offset, int length);
+
+        /** The message is empty, or too long. Returns true to go on with the next, and false to end the session. */
+        default boolean onUnsendable(long number, String why) {
+            return false;
+        }
 
         /** The reader was live, and what follows is stale or it has no source. Nothing is skipped. */
         default void onFellBehind(String why) {}
@@ -130,9 +135,14 @@ public final class FeedReader implements AutoCloseable {
                 + "'s numbers may be used again; reconcile what you have read, then start a new session.");
     }
 
-    private void endAt(String kind, Message message, String why) {
-        end = new SessionEndedException(kind + " " + next + ": " + why + "; read it with `kestrel sub --from "
-                + message.position() + "`, and go on at number " + (next + 1) + ".");
+    private void onUnsendable(String kind, Message message, String why) {
+        String sentence = kind + " " + next + ": " + why + "; read it with `kestrel sub --from " + message.position()
+                + "`, and go on at number " + (next + 1) + ".";
+        if (handler.onUnsendable(next, sentence)) {
+            next++;
+        } else {
+            end = new SessionEndedException(sentence);
+        }
     }
 
     private void tell(String why) {
@@ -167,9 +177,10 @@ public final class FeedReader implements AutoCloseable {
                 end = new SessionEndedException("The stream has number " + message.seq() + " of client " + feed.client()
                         + " where " + next + " is due; check it with `kestrel verify`.");
             } else if (length <= 0) {
-                endAt("empty", message, "this message has no bytes" + (trailerBytes > 0 ? " before a trailer" : ""));
+                onUnsendable(
+                        "empty", message, "this message has no bytes" + (trailerBytes > 0 ? " before a trailer" : ""));
             } else if (length > maxMessageBytes) {
-                endAt(
+                onUnsendable(
                         "oversize",
                         message,
                         "this message has " + length + " bytes, and only " + maxMessageBytes + " fit");

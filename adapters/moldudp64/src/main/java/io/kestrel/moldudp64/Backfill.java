@@ -23,10 +23,10 @@ final class Backfill {
 
     @FunctionalInterface
     interface Replier {
-        void reply(long to, PacketRing source, long first, int wanted);
+        void reply(long to, long sessionStart, PacketRing source, long first, int wanted);
     }
 
-    private record Request(long from, long first, int wanted, long end) {}
+    private record Request(long from, long sessionStart, long first, int wanted, long end) {}
 
     private final Loader loader;
     private final Counts counts;
@@ -41,18 +41,18 @@ final class Backfill {
         this.counts = counts;
     }
 
-    void ask(long from, long first, int wanted, long end, Replier replier) {
+    void ask(long from, long sessionStart, long first, int wanted, long end, Replier replier) {
         for (int i = 0; i < chunks.size(); i++) {
             if (chunks.get(i).holds(first)) {
                 chunks.addFirst(chunks.remove(i));
-                replier.reply(from, chunks.getFirst(), first, wanted);
+                replier.reply(from, sessionStart, chunks.getFirst(), first, wanted);
                 return;
             }
         }
         if (waiting.size() == MAX_WAITING) {
             counts.add(MoldCounter.REQUESTS_REFUSED, 1);
         } else {
-            waiting.add(new Request(from, first, wanted, end));
+            waiting.add(new Request(from, sessionStart, first, wanted, end));
         }
     }
 
@@ -70,7 +70,7 @@ final class Backfill {
         for (int left = waiting.size(); left > 0; left--) {
             Request request = waiting.remove();
             if (chunk != null && chunk.holds(request.first)) {
-                replier.reply(request.from, chunk, request.first, request.wanted);
+                replier.reply(request.from, request.sessionStart, chunk, request.first, request.wanted);
             } else if (request.first == first) {
                 counts.add(MoldCounter.REQUESTS_REFUSED, 1);
             } else {

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -25,8 +26,10 @@ final class ChunkReader implements FeedReader.Handler {
     private final PacketRing chunk;
     private final String session;
     private final long first;
+    private final Consumer<LookBack.Unsendable> onUnsendable;
 
-    ChunkReader(String session, int packetBytes, long first) {
+    ChunkReader(String session, int packetBytes, long first, Consumer<LookBack.Unsendable> onUnsendable) {
+        this.onUnsendable = onUnsendable;
         byte[] name = session.getBytes(StandardCharsets.US_ASCII);
         this.chunk = new PacketRing(new UnsafeBuffer(new byte[CHUNK_BYTES]), packetBytes, name, first);
         this.session = session;
@@ -62,7 +65,18 @@ final class ChunkReader implements FeedReader.Handler {
         }
     }
 
+    @Override
+    public boolean onUnsendable(long number, String why) {
+        chunk.closePacket();
+        if (!isFull()) {
+            chunk.appendEnd(number);
+        }
+        onUnsendable.accept(new LookBack.Unsendable(number, why));
+        return true;
+    }
+
+    /** The longest packet must fit without overwriting the first. */
     private boolean isFull() {
-        return chunk.end() == chunk.slots() - 1;
+        return chunk.slotsFrom(0) + chunk.slotsFor(Packet.MAX_BYTES) >= chunk.slots();
     }
 }

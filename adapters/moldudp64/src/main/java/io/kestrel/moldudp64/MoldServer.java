@@ -14,13 +14,13 @@ import io.kestrel.transport.Socket;
 import io.kestrel.transport.os.UdpNetwork;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One MoldUDP64 line and its request server, on a thread of their own. They are a subscriber, so they slow no publisher.
  *
- * <p>A server sends one session only, and once that has ended says so until it is restarted. Some stock receivers never look at the
- * session's name, and would take the next session's numbers for this one's.
+ * <p>A server sends one history only, and once that has ended says so until it is restarted. Numbers are used again in the next, and some
+ * stock receivers never look at the session's name, so they would take that history's numbers for this one's.
  */
 public final class MoldServer implements AutoCloseable {
     public static final int MIN_MTU = 576;
@@ -47,6 +47,9 @@ public final class MoldServer implements AutoCloseable {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(200);
     /** Well within the time for which {@code kestrel key revoke} waits after it has revoked a relay's key. */
     private static final long UNVOUCHED_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A line that starts waits so long for its {@link LookBack}. A later result still counts. */
+    private static final long LOOK_BACK_PATIENCE_MS = 2000;
 
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(2);
     private static final Logger LOG = LoggerFactory.getLogger(MoldServer.class);
@@ -73,7 +76,13 @@ public final class MoldServer implements AutoCloseable {
             Thread.ofPlatform().name("mold-backfill").daemon().factory());
     private final Thread thread = Thread.ofPlatform().name("mold-line").daemon().unstarted(this::run);
 
+    /** The latest that another thread has found before the line's start. */
+    private final AtomicReference<LookBack.Unsendable> earlierEnd = new AtomicReference<>();
+
+    private Thread lookBack;
+    /** The name of the feed's first session, which stands for the history. */
     private String session;
+
     private Line line;
     private RequestServer requests;
     private String lastTrouble;
@@ -146,6 +155,7 @@ public final class MoldServer implements AutoCloseable {
         } finally {
             isSending = false;
             archiveThread.shutdownNow();
+            stopLookingBack();
         }
     }
 
@@ -192,24 +202,64 @@ public final class MoldServer implements AutoCloseable {
 
     private void begin(FeedReader reader) {
         String name = reader.session();
+        long start = sessionStart(reader);
         long nowNs = System.nanoTime();
+        Sessions sessions = new Sessions(name);
         session = name;
         lastTrouble = null;
         vouchedNs = nowNs;
         line = new Line(
-                new PacketRing(ringMemory, packetBytes, name.getBytes(StandardCharsets.US_ASCII), reader.nextNumber()),
+                new PacketRing(ringMemory, packetBytes, sessions.name(start), reader.nextNumber()),
+                sessions,
+                start,
                 lineSocket,
                 options.destination,
                 nowNs);
         Backfill.Loader loader = (first, end) -> CompletableFuture.supplyAsync(
-                () -> new ChunkReader(name, packetBytes, first).read(source(Via.UDP), end), archiveThread);
+                () -> new ChunkReader(name, packetBytes, first, this::onEarlierEnd).read(source(Via.UDP), end),
+                archiveThread);
         requests = new RequestServer(line, requestSocket, options.allowed, new Backfill(loader, counts), counts, nowNs);
         LOG.info(
                 "Sending client {}'s feed to {} as MoldUDP64 session {}, from number {}.",
                 options.feed.client(),
                 Address.toString(options.destination),
-                name,
+                line.session(),
                 reader.nextNumber());
+    }
+
+    /** Another line may have ended a session while this one did not run, and both must go on under one name. */
+    private long sessionStart(FeedReader reader) {
+        stopLookingBack();
+        FeedSource source = source(Via.UDP);
+        source.requireSession(reader.session());
+        long oldest = line == null ? 1 : line.start();
+        long next = reader.nextNumber();
+        lookBack = Thread.ofPlatform()
+                .name("mold-look-back")
+                .daemon()
+                .start(() -> new LookBack(source).search(oldest, next).ifPresent(this::onEarlierEnd));
+        try {
+            lookBack.join(LOOK_BACK_PATIENCE_MS);
+        } catch (InterruptedException e) {
+            throw new KestrelException("The relay is stopping.", e);
+        }
+        LookBack.Unsendable found = earlierEnd.get();
+        if (found == null || found.number() < oldest || found.number() >= next) {
+            return oldest;
+        }
+        LOG.warn("An earlier MoldUDP64 session has ended: {}", found.why());
+        return found.number() + 1;
+    }
+
+    private void stopLookingBack() {
+        if (lookBack != null) {
+            lookBack.interrupt();
+        }
+    }
+
+    /** For any thread. */
+    private void onEarlierEnd(LookBack.Unsendable found) {
+        earlierEnd.updateAndGet(known -> known == null || found.number() > known.number() ? found : known);
     }
 
     private void end(String why) {
@@ -217,13 +267,17 @@ public final class MoldServer implements AutoCloseable {
         line.endSession(System.nanoTime());
         LOG.error(
                 "MoldUDP64 session {} has ended, and the line sends no more until this relay is restarted: {}",
-                session,
+                line.session(),
                 why);
     }
 
     private void serve(int feedWork, boolean isCurrent, long patienceNs) {
         long nowNs = System.nanoTime();
         line.endCycle(isCurrent, nowNs);
+        LookBack.Unsendable found = earlierEnd.get();
+        if (found != null) {
+            line.onEarlierEnd(found.number(), found.why());
+        }
         if (requests.poll(nowNs) + feedWork > 0) {
             return;
         }
@@ -235,7 +289,6 @@ public final class MoldServer implements AutoCloseable {
     }
 
     private FeedSource source(Via via) {
-        int maxMessageBytes = packetBytes - Packet.HEADER_BYTES - Packet.LENGTH_BYTES;
-        return new FeedSource(latestCluster.get(), key, via, options.feed, maxMessageBytes);
+        return new FeedSource(latestCluster.get(), key, via, options.feed, Packet.MAX_MESSAGE_BYTES);
     }
 }

@@ -10,6 +10,11 @@ final class Packet {
     static final int HEADER_BYTES = 20;
     static final int LENGTH_BYTES = 2;
 
+    /** The most that a UDP datagram holds. IP cuts one that exceeds the MTU into fragments. */
+    static final int MAX_BYTES = 65_507;
+
+    static final int MAX_MESSAGE_BYTES = MAX_BYTES - HEADER_BYTES - LENGTH_BYTES;
+
     // In the place of a count.
     static final int HEARTBEAT = 0;
     static final int END_OF_SESSION = 0xFFFF;

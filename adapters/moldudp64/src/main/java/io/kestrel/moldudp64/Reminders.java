@@ -24,18 +24,20 @@ final class Reminders {
     @FunctionalInterface
     interface Sender {
         /** Returns false if the reminder has to wait. */
-        boolean remind(long to, long number);
+        boolean remind(long to, long sessionStart, long number);
     }
 
     /** One receiver's request for the highest number so far. */
     private static final class Progress {
         long address;
+        long sessionStart;
         long first;
         long end;
         boolean isAnswered;
         int timeouts;
         long waitNs;
         long dueNs;
+        long endToldUntilNs;
 
         // The request before, and how many reminders of it may still be echoed.
         long previousFirst;
@@ -59,7 +61,7 @@ final class Reminders {
      * Returns false for the echo of a reminder that crossed the receiver's next request. An answer to that would draw a second request for
      * every later packet, which is TFTP's Sorcerer's Apprentice syndrome.
      */
-    boolean admit(long from, long first, int wanted, long nowNs) {
+    boolean admit(long from, long sessionStart, long first, int wanted, long nowNs) {
         Progress progress = receivers.get(from);
         if (progress == null) {
             if (receivers.size() == MAX_RECEIVERS) {
@@ -67,8 +69,10 @@ final class Reminders {
             }
             progress = new Progress();
             progress.address = from;
+            progress.endToldUntilNs = nowNs;
             receivers.put(from, progress);
         }
+        progress.sessionStart = sessionStart;
         if (first > progress.first) {
             // A receiver that asks for a separate gap may still lack the earlier one.
             progress.echoes = progress.isAnswered && first <= progress.end ? progress.timeouts : 0;
@@ -82,6 +86,17 @@ final class Reminders {
             return false;
         }
         return true;
+    }
+
+    /** Nassau's client asks again at once after an End of Session in its gap, which must not become an endless exchange. */
+    boolean mayTellEnd(long to, long nowNs) {
+        Progress progress = receivers.get(to);
+        if (progress == null) {
+            return true;
+        }
+        boolean isDue = nowNs - progress.endToldUntilNs >= 0;
+        progress.endToldUntilNs = isDue ? nowNs + RequestServer.HOLD_OFF_NS : progress.endToldUntilNs;
+        return isDue;
     }
 
     void onAnswer(long to, long first, long nowNs) {
@@ -103,7 +118,7 @@ final class Reminders {
             if (nowNs - progress.dueNs < 0) {
                 continue;
             }
-            if (progress.isAnswered && !sender.remind(progress.address, progress.first)) {
+            if (progress.isAnswered && !sender.remind(progress.address, progress.sessionStart, progress.first)) {
                 return;
             }
             progress.waitNs *= BACKOFF;

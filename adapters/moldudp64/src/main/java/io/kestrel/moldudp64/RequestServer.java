@@ -57,7 +57,7 @@ final class RequestServer implements Socket.Listener {
         this.counts = counts;
         this.rewinds = new TokenBucket(2 * MAX_REWIND_PACKETS, REWOUND_PER_SECOND, nowNs);
         this.replies = new TokenBucket(REPLY_BURST, REPLIES_PER_SECOND, nowNs);
-        this.reply = new UnsafeBuffer(new byte[ring.packetBytes]);
+        this.reply = new UnsafeBuffer(new byte[Packet.MAX_BYTES]);
         this.rewoundPackets = new long[ring.slots()];
         this.heldUntilNs = new long[ring.slots()];
         this.resends = new int[ring.slots()];
@@ -91,7 +91,8 @@ final class RequestServer implements Socket.Listener {
 
     @Override
     public void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
-        if (!isAllowed(from) || length != Packet.HEADER_BYTES || !Packet.hasSession(buffer, offset, ring.session)) {
+        long start = isAllowed(from) && length == Packet.HEADER_BYTES ? line.sessions.startOf(buffer, offset) : 0;
+        if (start < 1 || start > ring.endNumber()) {
             counts.add(MoldCounter.REQUESTS_REFUSED, 1);
             return;
         }
@@ -99,23 +100,25 @@ final class RequestServer implements Socket.Listener {
         int wanted = Packet.count(buffer, offset);
         if (first < 1 || first >= ring.endNumber() || wanted == 0) {
             counts.add(MoldCounter.REQUESTS_REFUSED, 1);
-        } else if (!reminders.admit(from, first, wanted, nowNs)) {
+        } else if (!reminders.admit(from, start, first, wanted, nowNs)) {
             counts.add(MoldCounter.REQUESTS_SUPPRESSED, 1);
         } else if (ring.holds(first)) {
-            resend(from, first, wanted);
+            resend(from, start, first, wanted);
         } else {
-            backfill.ask(from, first, wanted, ring.oldestNumber(), replier);
+            backfill.ask(from, start, first, wanted, ring.oldestNumber(), replier);
         }
     }
 
-    private void resend(long from, long first, int wanted) {
+    private void resend(long from, long sessionStart, long first, int wanted) {
         long packet = ring.packetOf(first);
-        long behind = ring.end() - packet;
-        if (isHeldOff(packet)) {
-            int slot = ring.slotOf(packet);
+        long behind = ring.slotsFrom(packet);
+        if (!line.mayRewind(packet, sessionStart)) {
+            reply(from, sessionStart, ring, first, wanted);
+        } else if (isHeldOff(packet)) {
+            int slot = ring.indexOf(packet);
             if (resends[slot] < MAX_RESENDS) {
                 resends[slot]++;
-                reply(from, ring, first, wanted);
+                reply(from, sessionStart, ring, first, wanted);
             } else {
                 counts.add(MoldCounter.REQUESTS_SUPPRESSED, 1);
             }
@@ -123,46 +126,56 @@ final class RequestServer implements Socket.Listener {
             rewind(packet);
             reminders.onAnswer(from, first, nowNs);
         } else {
-            reply(from, ring, first, wanted);
+            reply(from, sessionStart, ring, first, wanted);
         }
     }
 
     private void rewind(long first) {
         for (long packet = first; packet < ring.end(); packet++) {
-            int slot = ring.slotOf(packet);
+            int slot = ring.indexOf(packet);
             rewoundPackets[slot] = packet;
             heldUntilNs[slot] = nowNs + HOLD_OFF_NS;
             resends[slot] = 1;
         }
-        rewinds.take(ring.end() - first);
+        rewinds.take(ring.slotsFrom(first));
         counts.add(MoldCounter.PACKETS_REWOUND, ring.end() - first);
         line.rewind(first);
     }
 
     private boolean isHeldOff(long packet) {
-        int slot = ring.slotOf(packet);
+        int slot = ring.indexOf(packet);
         return resends[slot] > 0 && rewoundPackets[slot] == packet && nowNs - heldUntilNs[slot] < 0;
     }
 
-    private void reply(long to, PacketRing source, long first, int wanted) {
-        socket.send(to, reply, 0, source.copy(first, wanted, reply));
-        replies.take(1);
+    /** A reply has the name that was asked for, as a receiver may still be in a session that the line has left. */
+    private void reply(long to, long sessionStart, PacketRing source, long first, int wanted) {
+        if (source.endsSessionAt(first) && !reminders.mayTellEnd(to, nowNs)) {
+            counts.add(MoldCounter.REQUESTS_SUPPRESSED, 1);
+            return;
+        }
+        int bytes = source.copy(nameOf(sessionStart), first, wanted, reply);
+        socket.send(to, reply, 0, bytes);
+        replies.take(ring.slotsFor(bytes));
         counts.add(MoldCounter.REPLIES, 1);
         reminders.onAnswer(to, first, nowNs);
     }
 
-    private boolean remind(long to, long number) {
+    private boolean remind(long to, long sessionStart, long number) {
         if (isOverBudget()) {
             return false;
         }
-        Packet.putHeader(reply, 0, ring.session, number, Packet.HEARTBEAT);
+        Packet.putHeader(reply, 0, nameOf(sessionStart), number, Packet.HEARTBEAT);
         socket.send(to, reply, 0, Packet.HEADER_BYTES);
         replies.take(1);
         counts.add(MoldCounter.REMINDERS, 1);
         return true;
     }
 
-    /** A reply is some 70 times as long as its request, whose source address anyone can forge. */
+    private byte[] nameOf(long sessionStart) {
+        return sessionStart == line.start() ? ring.session() : line.sessions.name(sessionStart);
+    }
+
+    /** A reply can be many times as long as its request, whose source address anyone can forge. */
     private boolean isAllowed(long from) {
         for (Subnet subnet : allowed) {
             if (subnet.contains(Address.ip(from))) {

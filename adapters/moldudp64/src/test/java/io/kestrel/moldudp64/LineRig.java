@@ -24,7 +24,16 @@ final class LineRig implements Socket {
     static final int SLOTS = 4096;
     static final byte[] SESSION = "NSESSION01".getBytes(StandardCharsets.US_ASCII);
 
-    record Sent(long to, long first, int count) {}
+    /** From this number on, every third message is longer than a usual packet. */
+    static final long LONG_NUMBERS = 1L << 40;
+
+    private static final Sessions SESSIONS = new Sessions(new String(SESSION, StandardCharsets.US_ASCII));
+
+    record Sent(long to, long first, int count, long sessionStart) {
+        Sent(long to, long first, int count) {
+            this(to, first, count, 1);
+        }
+    }
 
     record Load(long first, CompletableFuture<Optional<PacketRing>> result) {}
 
@@ -42,7 +51,7 @@ final class LineRig implements Socket {
 
     LineRig(long firstNumber) {
         next = firstNumber;
-        line = new Line(ring(SLOTS, firstNumber), this, GROUP, nowNs);
+        line = new Line(ring(SLOTS, firstNumber), SESSIONS, 1, this, GROUP, nowNs);
         Counts counts = new Counts();
         Backfill backfill = new Backfill(
                 (first, _) -> {
@@ -56,7 +65,9 @@ final class LineRig implements Socket {
     /** From 1 byte to as many as fit, and mostly short. */
     static byte[] message(long number) {
         SplittableRandom random = new SplittableRandom(number);
-        byte[] bytes = new byte[number % 97 == 0 ? 1450 : random.nextInt(1, 200)];
+        boolean isLong = number >= LONG_NUMBERS && number % 3 == 0;
+        int length = isLong ? Math.min(65_485, random.nextInt(1451, 70_000)) : random.nextInt(1, 200);
+        byte[] bytes = new byte[number % 97 == 0 ? 1450 : length];
         random.nextBytes(bytes);
         return bytes;
     }
@@ -78,6 +89,11 @@ final class LineRig implements Socket {
         }
     }
 
+    /** The next message is one that no packet can carry. */
+    void passOver() {
+        assertThat(line.onUnsendable(next++, "empty")).isTrue();
+    }
+
     /** Sends that many packets of one message, and forgets all that has been sent. */
     void sendPackets(int count) {
         for (int i = 0; i < count; i++) {
@@ -88,10 +104,14 @@ final class LineRig implements Socket {
     }
 
     void ask(long from, long first, int count) {
+        ask(from, 1, first, count);
+    }
+
+    void ask(long from, long sessionStart, long first, int count) {
         ask(
                 from,
                 ByteBuffer.allocate(20)
-                        .put(SESSION)
+                        .put(SESSIONS.name(sessionStart))
                         .putLong(first)
                         .putShort((short) count)
                         .array());
@@ -127,9 +147,10 @@ final class LineRig implements Socket {
         byte[] bytes = new byte[length];
         buffer.getBytes(offset, bytes);
         ByteBuffer packet = ByteBuffer.wrap(bytes);
-        assertThat(length).isLessThanOrEqualTo(PACKET_BYTES);
-        assertThat(take(packet, SESSION.length)).isEqualTo(SESSION);
-        Sent header = new Sent(to, packet.getLong(), packet.getChar());
+        long start = SESSIONS.startOf(buffer, offset);
+        assertThat(take(packet, SESSION.length)).isEqualTo(SESSIONS.name(start));
+        Sent header = new Sent(to, packet.getLong(), packet.getChar(), start);
+        assertThat(length).isLessThanOrEqualTo(header.count == 1 ? Packet.MAX_BYTES : PACKET_BYTES);
         for (int i = 0; i < header.count && header.count != 0xFFFF; i++) {
             assertThat(take(packet, packet.getChar())).isEqualTo(message(header.first + i));
         }

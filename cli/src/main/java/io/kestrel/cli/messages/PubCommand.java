@@ -12,6 +12,7 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
+import io.kestrel.log.Geometry;
 import io.kestrel.log.Topic;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,9 +46,10 @@ import picocli.CommandLine.Option;
             "A line ends in LF or CRLF, and a byte-order mark before the first is dropped.",
             "To send exact bytes, newlines included, use --base64.",
             "",
-            "An empty line, or one over 64 KiB, is refused and takes no number. With --seq",
-            "every other line takes the next, whatever its outcome, so the same command can",
-            "safely be run again on the same input. It exits 0 only if all were sequenced.",
+            "A new message has 1 to 65,526 bytes, and any other line is refused. With --seq",
+            "every line of 1 byte to 64 KiB takes the next number, whatever its outcome, so",
+            "the same command can safely be run again on the same input. It exits 0 only if",
+            "all were sequenced.",
             "",
             "Example:",
             "  printf 'buy 100\\nsell 50\\n' | kestrel pub --client 12"
@@ -166,8 +168,8 @@ public final class PubCommand implements Callable<Integer> {
             } else if (line.length == 0 || line.length > maxBytes) {
                 refuse(
                         Outcome.NO_SEQ,
-                        "the line is " + (line.length == 0 ? "empty" : "too long") + "; a message has 1 to " + maxBytes
-                                + " bytes");
+                        "the line is " + (line.length == 0 ? "empty" : "too long") + "; a message has 1 to "
+                                + Math.min(maxBytes, Geometry.MAX_NEW_BYTES) + " bytes");
             } else if (firstSeq == null) {
                 unprinted.put(gateway.publishAsync(line));
             } else {

@@ -10,7 +10,6 @@ import io.kestrel.bench.Traffic;
 import io.kestrel.cli.process.SizeConverter;
 import io.kestrel.client.Via;
 import io.kestrel.log.Geometry;
-import io.kestrel.log.Topic;
 import io.kestrel.server.runtime.GatewayPath;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -136,9 +135,6 @@ final class BenchLoad {
         double shift = Objects.requireNonNullElse(topicShift, topics / TOPICS_PER_SHIFT);
         require(topics >= 0 && topics <= MAX_TOPICS, "Give --topics from 0 to " + MAX_TOPICS + ".");
         require(shift >= 0 && shift <= MAX_TOPICS, "Give --topic-shift from 0 to " + MAX_TOPICS + ".");
-        require(
-                topics == 0 || bytes <= Geometry.MAX_PAYLOAD_BYTES - Topic.BYTES,
-                "A topic takes 8 of a message's 64KiB; lower --bytes.");
         return new Plan.Content(new Topics(topics, shift), payloads == Shape.REPORTS);
     }
 
@@ -152,7 +148,7 @@ final class BenchLoad {
             return new Schedule(schedule, limitNs, warmupNs(0), Objects.requireNonNullElse(rate, 0.0));
         }
         require(gateways >= 1, "Give --gateways 1 or more.");
-        require(bytes >= 1 && bytes <= Geometry.MAX_PAYLOAD_BYTES, "Give --bytes from 1 to 64KiB.");
+        require(bytes >= 1 && bytes <= Geometry.MAX_NEW_BYTES, "Give --bytes from 1 to 65526.");
         long durationNs = (long) (Objects.requireNonNullElse(seconds, DEFAULT_SECONDS) * 1e9);
         double perSecond = rate == null ? (double) Traffic.comfortableRate() : rate;
         return new PoissonTraffic(perSecond, gateways, (int) bytes, warmupNs(perSecond * bytes), durationNs);

@@ -62,6 +62,9 @@ public final class Connection implements AutoCloseable {
     private final Grant grant;
     final WriteLimit writeLimit;
 
+    /** No limit until a leader has told one. */
+    int maxNewBytes = Integer.MAX_VALUE;
+
     /** The present sessions of {@link #members}, at hand for each poll. */
     private NodeSession[] lines = {};
 
@@ -450,6 +453,8 @@ public final class Connection implements AutoCloseable {
             }
             if (kind == Answer.MEMBERS) {
                 haveMembersChanged |= members.onMembersWord(line, value, answered);
+            } else if (kind == Answer.MAX_NEW_BYTES) {
+                maxNewBytes = (int) value;
             } else if (kind == Answer.LEADING) {
                 onLeading(line, (int) value);
             } else if (kind == Answer.HOLDER && line.isAskedForProof) {

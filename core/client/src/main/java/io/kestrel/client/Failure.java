@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.log.Geometry;
 import io.kestrel.transport.Rejection;
 
 /** Why a message was not reported as sequenced. */
@@ -46,7 +47,8 @@ public enum Failure {
     /** An opening that cannot be ordered against the holder's, or an old twin of a client that has had hundreds shut out. */
     OPEN_AGAIN(
             false,
-            "the cluster cannot tell whether this publisher should have the client ID; unless it has been replaced, open a new one");
+            "the cluster cannot tell whether this publisher should have the client ID; unless it has been replaced, open a new one"),
+    TOO_LONG(true, "a new message has at most " + Geometry.MAX_NEW_BYTES + " bytes; shorten it, or split it");
 
     private final boolean refused;
     private final String reason;

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Every message has its outcome within the timeout. One that is unknown after it was sent is resent until it is in, or the gateway is fenced or closed, so it
  * keeps its number and later messages follow it. One that could not be sent is refused, or is unknown if the caller chose
- * its number, as another process may have sent the same. A message has 1 byte to 64 KiB; any other is refused and takes no number.
+ * its number, as another process may have sent the same. A message has 1 to 65,526 bytes; any other is refused and takes no number.
  * If a message fails before the gateway has opened, and the opening may have fenced the client ID's holder all the same, the reason says so.
  *
  * <p>A gateway that {@linkplain #hasEnded has ended} puts nothing more in the stream. While it can reach the cluster, a retry still
@@ -46,7 +46,7 @@ public final class Gateway {
 
     /**
      * A view of this gateway that gives each message that {@link Topic}, as in {@code results.withTopic(broker).publish(fill)}. All views
-     * share one run of sequence numbers. The topic takes 8 of a message's 64 KiB, and a retry with another topic is refused as a conflict.
+     * share one run of sequence numbers. A retry with another topic is refused as a conflict.
      * A message on a topic that the key may not write is not sent, and takes no number.
      */
     public Gateway withTopic(long newTopic) {

@@ -171,6 +171,15 @@ final class GatewayState implements Publisher.Listener {
             return true;
         }
         long seq = hasNumber ? pendingMessage.seq : window.nextSeq();
+        if (publisher.isTooLong(seq, pendingMessage.bytes.length)) {
+            // Another twin may have got the same bytes in before the version was raised.
+            String reason = Failure.TOO_LONG.reason();
+            pendingMessage.settle(
+                    window.twin && hasNumber
+                            ? new Outcome.Unknown(seq, reason)
+                            : new Outcome.Refused(pendingMessage.seq, reason));
+            return true;
+        }
         boolean isAhead = window.isAhead(seq);
         view.wrap(pendingMessage.bytes);
         if (publisher.send(seq, overdraws, pendingMessage.topic, view, 0, view.capacity())

@@ -34,7 +34,9 @@ record MessageSettler(Outbox outbox, Ring ring, Credit credit, LateAnswers lateA
         SequenceWindow window = publisher.window;
         Failure failure = judge(publisher, seq, flags, kind, value, nowNs);
         boolean isUndecided = kind == Answer.LOOKING_UP && failure == null;
-        boolean freesNumber = isOwed && (failure == Failure.FULL || failure == Failure.AFTER_GAP) && !isAhead(flags);
+        boolean freesNumber = isOwed
+                && (failure == Failure.FULL || failure == Failure.AFTER_GAP || failure == Failure.TOO_LONG)
+                && !isAhead(flags);
         boolean isKept = kind == Answer.LOOKING_UP || (failure != null && isKept(window, flags, kind, failure, isOwed));
         boolean isLate = !isOwed && failure == null && !isUndecided;
 
@@ -149,7 +151,13 @@ record MessageSettler(Outbox outbox, Ring ring, Credit credit, LateAnswers lateA
         return kind == Answer.EXPIRED ? Failure.EXPIRED : publisher.precedesLoss() ? Failure.LOST : Failure.CONFLICT;
     }
 
-    private Failure onTurnedDown(SequenceWindow window, long seq, int flags, Answer kind, long lastSeq, long nowNs) {
+    private Failure onTurnedDown(SequenceWindow window, long seq, int flags, Answer kind, long value, long nowNs) {
+        if (kind == Answer.FULL && value != 0) {
+            // The cluster's version never goes back, so no leader will take another copy either.
+            window.onReached(seq - 1);
+            window.onGap(nowNs);
+            return Failure.TOO_LONG;
+        }
         // Only then has the leader seen the one copy that there is.
         boolean isOnlyCopy = !window.twin && (flags & Outbox.NEW) != 0 && outbox.firstWasSentOnce();
         if (kind == Answer.FULL) {
@@ -157,9 +165,9 @@ record MessageSettler(Outbox outbox, Ring ring, Credit credit, LateAnswers lateA
             window.onNoRoom(nowNs);
             return isOnlyCopy ? Failure.FULL : Failure.UNSETTLED;
         }
-        window.onReached(lastSeq);
+        window.onReached(value);
         window.onGap(nowNs);
-        boolean waitsForRoom = (flags & Outbox.BEYOND_RESENDS) == 0 && window.keeps(lastSeq + 1);
+        boolean waitsForRoom = (flags & Outbox.BEYOND_RESENDS) == 0 && window.keeps(value + 1);
         if (isOnlyCopy) {
             return waitsForRoom ? Failure.FULL : Failure.AFTER_GAP;
         }

@@ -94,6 +94,7 @@ public final class Publisher {
     private State state = State.OPENING;
     private volatile Failure endedBy;
     private boolean opensAgain;
+    private boolean carriesOutputs;
 
     Publisher(Connection connection, int client, SequenceWindow window, FenceRequest opening, Listener listener) {
         this.connection = connection;
@@ -160,7 +161,7 @@ public final class Publisher {
      * Offers a message under a number of the caller's choice. One that is in the stream already gets its first position.
      * Other bytes under the number of a message that is being resent are back-pressured until that is in.
      *
-     * @throws IllegalArgumentException unless the number is positive and the message has 1 byte to 64 KiB
+     * @throws IllegalArgumentException unless the number is positive and the message has 1 to 65,526 bytes. A retry may have 64 KiB.
      * @throws IndexOutOfBoundsException unless the range is inside the buffer. An offer that throws has changed nothing.
      */
     public Offer offer(long seq, DirectBuffer buffer, int offset, int length) {
@@ -168,7 +169,7 @@ public final class Publisher {
     }
 
     /**
-     * As {@link #offer(long, DirectBuffer, int, int)}, with a {@link Topic}, which takes 8 of the message's 64 KiB. A retry with
+     * As {@link #offer(long, DirectBuffer, int, int)}, with a {@link Topic}. A retry with
      * another topic is a {@link Failure#CONFLICT}.
      */
     public Offer offer(long seq, long topic, DirectBuffer buffer, int offset, int length) {
@@ -195,9 +196,29 @@ public final class Publisher {
         if (state != State.OPEN) {
             return state == State.OPENING ? Offer.OPENING : Offer.ENDED;
         }
+        if (isTooLong(seq, length)) {
+            throw new IllegalArgumentException(
+                    "A new message has 1 to " + connection.maxNewBytes + " bytes, not " + length + ".");
+        }
         return !window.twin && seq > nextSeq() && isReady()
                 ? Offer.SKIPS_AHEAD
                 : send(seq, false, topic, buffer, offset, length);
+    }
+
+    /**
+     * Whether that offer would be of a new message which is longer than the cluster's version allows. A retry never is, as its first
+     * copy may have got in under an earlier version.
+     */
+    public boolean isTooLong(long seq, int length) {
+        return length > connection.maxNewBytes
+                && !carriesOutputs
+                && state == State.OPEN
+                && !(window.isInStream(seq) || window.wasOffered(seq) || window.keeps(seq));
+    }
+
+    /** For a service's twin: its messages may fill 64 KiB under any version, since a service can never pass an output that is refused. */
+    public void carryOutputs() {
+        carriesOutputs = true;
     }
 
     /**

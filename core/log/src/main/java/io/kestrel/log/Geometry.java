@@ -8,6 +8,9 @@ import java.util.stream.LongStream;
  */
 public record Geometry(int segmentBytes, int strideBytes) {
     public static final int MAX_PAYLOAD_BYTES = 64 << 10;
+    /** From version 10, the most that a new message may have beside its topic. A SoupBinTCP packet holds that and a time. */
+    public static final int MAX_NEW_BYTES = 0xFFFF - 1 - Long.BYTES;
+
     static final int MAX_STRIDE_BYTES = 1 << 20;
 
     public static Geometry of(int segmentBytes) {

@@ -40,6 +40,7 @@ final class Twin implements Publisher.Listener, AutoCloseable {
 
     private void open(int client) {
         publisher = connection.twin(client, this);
+        publisher.carryOutputs();
         retryNs = access.host().clock().nanoTime() + RETRY_NS;
     }
 

@@ -23,7 +23,7 @@ public enum Answer {
     CONFLICT(5),
     /** The number before it is not in the stream. The value is the client's last number. */
     GAP(6),
-    /** The archive, or the table of revoked keys, has no room. */
+    /** The archive, or the table of revoked keys, has no room. With a value, it is the message that is longer than that. */
     FULL(7),
     /** Another publisher has the client ID. The value is the client's last number, or {@link Open#NOT_RESUMED}. */
     FENCED(8),
@@ -66,6 +66,8 @@ public enum Answer {
     GATEWAY_TIMEOUT(130),
     /** Unasked, from any node: one of the {@link TextWords} of its {@code shared_memory}. The count says how many more follow. */
     SHARED_MEMORY(131),
+    /** Unasked, from a leader of version 10: the most bytes that a new message may have beside its topic. */
+    MAX_NEW_BYTES(132),
     /** Never sent: stands for a later version's kind that answers no request, and is skipped. */
     UNKNOWN_OPTIONAL(-1),
     /** Never sent: stands for a later version's kind without which no further answer can be matched with its request. */

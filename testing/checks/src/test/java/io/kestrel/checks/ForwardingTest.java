@@ -177,8 +177,8 @@ class ForwardingTest {
     @Test
     void largestMessagesPassThroughARelay() {
         Flow.Socket socket = relayed(socket(1));
-        Flow flow = socket.runaway(1, 64 << 10);
-        rig.await("a hundred are acknowledged", () -> flow.bytes() >= 100 * (64 << 10));
+        Flow flow = socket.runaway(1, 65_526);
+        rig.await("a hundred are acknowledged", () -> flow.bytes() >= 100 * 65_526);
 
         assertThat(flow.failures).isEmpty();
         assertThat(socket.isRelayed()).isTrue();

@@ -3,6 +3,7 @@ package io.kestrel.sim;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
+import io.kestrel.log.Geometry;
 import io.kestrel.log.Topic;
 import io.kestrel.sim.check.Entry;
 import io.kestrel.sim.check.Publishing;
@@ -39,7 +40,7 @@ final class Desk {
         this.world = venue.world;
         this.random = world.stream("client " + client);
         this.twin = twin;
-        this.maxPayloadBytes = connection.maxPayloadBytes();
+        this.maxPayloadBytes = Math.min(connection.maxPayloadBytes(), Geometry.MAX_NEW_BYTES);
         this.check = venue.history.open(client, twin);
         this.publisher = twin ? connection.twin(client, check) : connection.publisher(client, check);
     }

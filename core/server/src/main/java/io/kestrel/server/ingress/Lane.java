@@ -196,6 +196,7 @@ public final class Lane implements Worker, AutoCloseable {
                     node.settings().lanes());
         }
         boolean isAnnounced = publisherSession.announce(leadership, nowNs);
+        isAnnounced |= publisherSession.tellMaxNewBytes(leadership);
         isAnnounced |= publisherSession.tellMembers(node.directory().committed());
         if (publisherSession.tellCredit(leadership, nowNs) || isAnnounced) {
             dirty.add(publisherSession);

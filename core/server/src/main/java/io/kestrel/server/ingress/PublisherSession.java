@@ -1,6 +1,8 @@
 package io.kestrel.server.ingress;
 
 import io.kestrel.client.Settings;
+import io.kestrel.log.ClusterVersion;
+import io.kestrel.log.Geometry;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
@@ -96,6 +98,7 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
 
     private int announcedEpoch;
     private long toldMembersVersion;
+    private boolean owesMaxNewBytes;
     private int unanswered;
     private int toldCreditBytes;
     private long creditDueNs;
@@ -118,6 +121,7 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         this.rings = rings;
         int windowBytes = settings.sessionWindowBytes();
         this.maxPayloadBytes = settings.geometry().maxPayloadBytes();
+        this.owesMaxNewBytes = maxPayloadBytes > Geometry.MAX_NEW_BYTES;
         this.account = lane.sequencerPipe.openAccount(slot);
         Ring in = rings == null ? null : new Ring(new UnsafeBuffer(rings, 0, windowBytes));
         Ring out = rings == null ? null : new Ring(new UnsafeBuffer(rings, windowBytes, Answer.ringBytes(windowBytes)));
@@ -231,6 +235,19 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
             answer(Answer.HISTORY, leadership.history.id());
         }
         answer(Answer.LEADING, leadership.epoch);
+        return true;
+    }
+
+    /** Tells the client, once, that a new message may no longer be as long as the log allows. Returns whether it did so now. */
+    boolean tellMaxNewBytes(Leadership leadership) {
+        if (!owesMaxNewBytes
+                || leadership == null
+                || leadership.version.getAsInt() < ClusterVersion.RELEASE_0_4
+                || pipe.writable() < 4 * Answer.BYTES) {
+            return false;
+        }
+        owesMaxNewBytes = false;
+        answer(Answer.MAX_NEW_BYTES, Geometry.MAX_NEW_BYTES);
         return true;
     }
 

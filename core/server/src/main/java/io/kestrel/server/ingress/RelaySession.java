@@ -54,6 +54,11 @@ final class RelaySession extends PublisherSession {
     }
 
     @Override
+    boolean tellMaxNewBytes(Leadership leadership) {
+        return false;
+    }
+
+    @Override
     boolean tellMembers(MemberList list) {
         return false;
     }

@@ -117,8 +117,12 @@ final class Leader implements StatusService.ReadIndex {
                 replica.replicatedState.expiry().found(node.members());
             }
         }
-        this.leadership =
-                new Leadership(epoch, replica.replicatedState.loggedStreamId(), replica.history(), replica.end());
+        this.leadership = new Leadership(
+                epoch,
+                replica.replicatedState.loggedStreamId(),
+                replica.history(),
+                replica.replicatedState.version()::inForce,
+                replica.end());
         // The lanes call the gateways while the rest is built. What those resend waits in the pipes.
         announce(leadership);
         this.quorum = new Quorum(node.slot(), node.members(), unanimous, nowNs + 2 * election.patienceNs());

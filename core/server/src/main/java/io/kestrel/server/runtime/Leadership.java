@@ -5,6 +5,7 @@ import io.kestrel.log.Invariant;
 import io.kestrel.transport.Request;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntSupplier;
 
 /**
  * One period of this node's leadership, as the lanes and replicators see it. Its positions stop for good when the
@@ -20,6 +21,9 @@ public final class Leadership {
     public final int epoch;
     public final long streamId;
     public final History history;
+    /** The cluster's version that is in force. */
+    public final IntSupplier version;
+
     public final GatewayReports gateways = new GatewayReports();
     private final AtomicLongArray positions = new AtomicLongArray(48);
     /** The most credit for a session whose own rate has not earned it more. */
@@ -36,7 +40,8 @@ public final class Leadership {
     /** Whether the sequencer's last cycle left envelopes queued, or found one that had lain long in its pipe. */
     public volatile boolean isSequencerBehind;
 
-    public Leadership(int epoch, long streamId, History history, long end) {
+    public Leadership(int epoch, long streamId, History history, IntSupplier version, long end) {
+        this.version = version;
         this.streamId = streamId;
         this.history = history;
         this.epoch = epoch;

@@ -4,6 +4,7 @@ import io.kestrel.consensus.ClientRecord;
 import io.kestrel.consensus.ClientTable;
 import io.kestrel.log.Appender;
 import io.kestrel.log.Frame;
+import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Request;
 import org.agrona.UnsafeApi;
@@ -51,6 +52,7 @@ record MessageRun(ClientTable clients, Appender appender, long history) {
             ClientRecord client = clients.get(id);
             if (!Request.isMessage(Frame.typeOf(word))
                     || requestBytes > leftBytes
+                    || payloadBytes > Geometry.MAX_NEW_BYTES
                     || client == null
                     || !client.isNextOfSoleHolder(seq, token, history)) {
                 break;

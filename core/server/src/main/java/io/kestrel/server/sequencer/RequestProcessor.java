@@ -7,12 +7,14 @@ import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.LogClock;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Appender;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.log.Topic;
 import io.kestrel.server.dedup.RetryLookups;
 import io.kestrel.server.replica.DamagedMemoryException;
 import io.kestrel.server.replica.Replica;
@@ -196,6 +198,10 @@ public final class RequestProcessor {
             // The copy before a repeat was turned down, and its client may have promised to resend that one.
             counters.add(Counter.REFUSED_FOR_ROOM, appender.position() >= roomEnd ? 1 : 0);
             answer = Answer.FULL;
+        } else if (token < 0 && isTooLong(payloadBytes - Topic.bytes(Request.topic(in, at)))) {
+            // A twin may be a service, which could never pass a refused output. Other twins refuse for themselves.
+            value = Geometry.MAX_NEW_BYTES;
+            return Answer.FULL;
         } else if (token > 0 && twins.takeOrderToBeginAgain(session)) {
             value = client.lastSeq();
             return Answer.AGAIN;
@@ -210,6 +216,11 @@ public final class RequestProcessor {
             return Answer.SEQUENCED;
         }
         return token > 0 ? answerTwin(client, answer, session, in, at) : answer;
+    }
+
+    private boolean isTooLong(int messageBytes) {
+        return messageBytes > Geometry.MAX_NEW_BYTES
+                && replicatedState.version().inForce() >= ClusterVersion.RELEASE_0_4;
     }
 
     /** A conflict is told only together with the record that shuts the twin out, so it waits if there is no room for that. */

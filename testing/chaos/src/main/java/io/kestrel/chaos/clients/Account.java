@@ -41,7 +41,7 @@ final class Account {
 
     /** Half of the messages have one of four topics. It follows from the bytes, so a retry repeats it. */
     static long topicOf(byte[] bytes) {
-        return bytes[0] < 0 && bytes.length + Topic.BYTES <= Geometry.MAX_PAYLOAD_BYTES ? bytes[0] & 3 : Topic.NONE;
+        return bytes[0] < 0 ? bytes[0] & 3 : Topic.NONE;
     }
 
     byte[] payload(long salt) {
@@ -51,7 +51,7 @@ final class Account {
         if (fixedBytes > 0) {
             length = fixedBytes;
         } else if (share < 2) {
-            length = random.nextBoolean() ? Geometry.MAX_PAYLOAD_BYTES : random.nextInt(1, Geometry.MAX_PAYLOAD_BYTES);
+            length = random.nextBoolean() ? Geometry.MAX_NEW_BYTES : random.nextInt(1, Geometry.MAX_NEW_BYTES);
         } else {
             length = share < 60 ? random.nextInt(1200, 3000) : share < 400 ? random.nextInt(1, 200) : 120;
         }
