@@ -157,6 +157,11 @@ public record Cluster(
                 : laneAddress(leader, MAX_LANES - 1 - (slot - REPLICATOR_PORTS));
     }
 
+    /** Where a node hears that gateways are alive, apart from their messages. No node needs a replicator for itself. */
+    public long presenceAddress(int node) {
+        return replicatorAddress(node, node);
+    }
+
     /** A member's slot must be below this. It is less than {@link MemberList#SLOTS} if the lanes leave too few ports for replicators. */
     public int usableSlots() {
         return usableSlots(settings.lanes());

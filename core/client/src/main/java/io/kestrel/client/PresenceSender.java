@@ -1,8 +1,8 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.NodeSession;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.transport.PresencePace;
-import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.PresenceEncoder;
@@ -14,6 +14,9 @@ import java.util.concurrent.TimeUnit;
  * Tells the leader which gateways a connection carries, and what time each waits for. It uses datagrams of its own, which are simply
  * repeated, so a gateway whose messages are held up by back-pressure is not taken for silent. Nothing acknowledges them, so they
  * keep to the size that every path carries. While the leader is in doubt every node is told, since its announcement may be held up. So it is after a long gap between polls, in which no doubt could arise.
+ *
+ * <p>Orders can fill a lane's socket, so each node also gets a copy at its presence port, which takes nothing else. Followers get
+ * one so that a new leader knows whose reports can reach that port.
  */
 final class PresenceSender {
     private static final long MIN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -27,6 +30,7 @@ final class PresenceSender {
     private final PresenceEntryEncoder entry = new PresenceEntryEncoder();
     private long serial;
     private long sentNs;
+    private long copiedNs;
     private long backoffNs = PresencePace.MAX_GAP_NS;
     private long periodStartNs;
 
@@ -36,6 +40,7 @@ final class PresenceSender {
         this.publishers = publishers;
         this.leader = leader;
         this.sentNs = nowNs;
+        this.copiedNs = nowNs;
         this.periodStartNs = nowNs;
     }
 
@@ -61,8 +66,13 @@ final class PresenceSender {
         if (nowNs - sentNs >= Math.min(backoffNs, usualGapNs)) {
             endPeriodIfDue(usualGapNs, nowNs);
             send(nodes, nowNs - sentNs >= 2 * usualGapNs, false);
-            sentNs = nowNs;
+            // Of hurried reports, only so many are copied that no gap between copies is longer than usual.
             backoffNs = Math.min(PresencePace.MAX_GAP_NS, BACKOFF * backoffNs);
+            if (nowNs + Math.min(backoffNs, usualGapNs) - copiedNs > usualGapNs) {
+                sendCopies(nodes);
+                copiedNs = nowNs;
+            }
+            sentNs = nowNs;
         }
         return sentNs + Math.min(backoffNs, usualGapNs);
     }
@@ -89,12 +99,21 @@ final class PresenceSender {
     private void send(NodeSession[] nodes, boolean isLate, boolean isClosing) {
         for (NodeSession node : nodes) {
             if (mayLead(node) || (isLate && node.session() != null)) {
-                send(node.session(), isClosing);
+                send(node, false, isClosing);
             }
         }
     }
 
-    private void send(Session session, boolean isClosing) {
+    private void sendCopies(NodeSession[] nodes) {
+        for (NodeSession node : nodes) {
+            if (node.session() != null && node.session().version() >= ClusterVersion.RELEASE_0_4) {
+                send(node, true, false);
+            }
+        }
+    }
+
+    private void send(NodeSession node, boolean isCopy, boolean isClosing) {
+        long id = isCopy ? node.session().presenceId() : node.session().id();
         boolean isBegun = false;
         for (int i = 0; i < publishers.size(); i++) {
             Publisher publisher = publishers.get(i);
@@ -102,7 +121,7 @@ final class PresenceSender {
                 continue;
             }
             if (!isBegun) {
-                wire.begin(presence).session(session.id()).serial(++serial).isClosing(Wire.flag(isClosing));
+                wire.begin(presence).session(id).serial(++serial).isClosing(Wire.flag(isClosing));
                 isBegun = true;
             }
             entry.wrap(wire.out(), wire.extend(PresenceEntryEncoder.BLOCK_LENGTH))
@@ -111,12 +130,20 @@ final class PresenceSender {
                     .heldBackPercent((byte) publisher.share.heldBackPercent())
                     .client(publisher.client());
             if (wire.roomWithin(Wire.MIN_DATAGRAM_BYTES) < PresenceEntryEncoder.BLOCK_LENGTH) {
-                session.send(wire, socket);
+                finish(node, isCopy);
                 isBegun = false;
             }
         }
         if (isBegun) {
-            session.send(wire, socket);
+            finish(node, isCopy);
+        }
+    }
+
+    private void finish(NodeSession node, boolean isCopy) {
+        if (isCopy) {
+            node.sendToPresencePort();
+        } else {
+            node.session().send(wire, socket);
         }
     }
 }

@@ -30,6 +30,7 @@ import io.kestrel.server.feed.FeedGroup;
 import io.kestrel.server.freshness.CommitDater;
 import io.kestrel.server.ingress.Lane;
 import io.kestrel.server.ingress.LaneDirectory;
+import io.kestrel.server.ingress.PresenceWorker;
 import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.integrity.SegmentProver;
 import io.kestrel.server.ownership.StoreClaims;
@@ -394,6 +395,7 @@ public final class Node implements AutoCloseable {
             resources.add(lane::close);
             workers.add(lane);
         }
+        workers.add(new PresenceWorker(node, resources.network(), sequencerPipes[0], storage.replicatedState));
         return sequencerPipes;
     }
 }

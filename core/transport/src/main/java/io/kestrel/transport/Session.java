@@ -24,6 +24,11 @@ public record Session(
         return HexFormat.of().toHexDigits(proof.derive("pipe", id, attempt).firstWord()) + ".pipe";
     }
 
+    /** What the node's presence port knows this session by. It is not the ID, as an earlier attempt may still be reporting. */
+    public long presenceId() {
+        return id ^ nonce;
+    }
+
     /** Encrypts and sends the datagram that has been begun. */
     public void send(Wire wire, Socket socket) {
         wire.send(socket, address, key);

@@ -40,6 +40,11 @@ public final class SessionKey {
         return new SessionKey(wire, secret, false, firstNumber);
     }
 
+    /** For any thread: the key of this session's reports to the node's presence port. Each end may ask only once. */
+    public SessionKey forPresence(Wire wire, boolean isServer) {
+        return new SessionKey(wire, (isServer ? receiving : sending).derive("presence"), isServer, 0);
+    }
+
     /** The packet number of this end's next datagram. */
     public long nextNumber() {
         return encryptor.next();

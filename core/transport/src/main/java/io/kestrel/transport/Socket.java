@@ -17,6 +17,11 @@ public interface Socket extends AutoCloseable {
         return 0;
     }
 
+    /** No less than the bytes that wait to be received, and 0 if none do or if that is unknown. */
+    default int backlogBytes() {
+        return 0;
+    }
+
     /** The address that this socket is bound to. */
     long address();
 

@@ -139,8 +139,14 @@ class StreamEventsTest {
         rig.start(first);
         rig.world.runFor(SECOND);
 
-        // The cuts stand for the sockets of a stalled node, which overflow.
+        // The blocks and cuts stand for the sockets of stalled threads, which overflow.
         rig.holdAtLeader("lane", 5 * SECOND);
+        setLanesBlocked(true);
+        rig.world.runFor(5200 * MS);
+        setLanesBlocked(false);
+        rig.world.runFor(4 * SECOND);
+        rig.holdAtLeader("lane", 5 * SECOND);
+        rig.holdAtLeader("presence", 5 * SECOND);
         rig.hosts.forEach(node -> rig.fabric.cut(host, node));
         rig.world.runFor(5200 * MS);
         rig.hosts.forEach(node -> rig.fabric.mend(host, node));
@@ -314,6 +320,14 @@ class StreamEventsTest {
         rig.world.runFor(20 * SECOND);
 
         assertThat(rig.nodes[rig.leader()].state().commit()).isEqualTo(commit);
+    }
+
+    private void setLanesBlocked(boolean isBlocked) {
+        for (int node = 0; node < Rig.NODES; node++) {
+            for (int lane = 0; lane < rig.cluster.settings().lanes(); lane++) {
+                rig.fabric.setBlocked(host, rig.cluster.laneAddress(node, lane), isBlocked);
+            }
+        }
     }
 
     private List<Kind> kinds() {

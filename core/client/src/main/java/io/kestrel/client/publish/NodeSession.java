@@ -17,6 +17,7 @@ import io.kestrel.transport.PresencePace;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
+import io.kestrel.transport.SessionKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.TextWords;
 import io.kestrel.transport.UdpPipe;
@@ -67,6 +68,7 @@ public final class NodeSession {
     /** By the node's {@code gateway_timeout} if it has told that, and otherwise by this client's. */
     public long presenceGapNs;
 
+    private final long presenceAddress;
     private final Host host;
     private final Memory memory;
     private final Wire wire;
@@ -86,6 +88,9 @@ public final class NodeSession {
     private Memory nodesMemory;
 
     private Session session;
+    /** Null until this session has reported to the presence port. */
+    private SessionKey presenceKey;
+
     private UdpPipe udp;
     private Pipe pipe;
     private Memory.Region region;
@@ -115,6 +120,7 @@ public final class NodeSession {
 
     private NodeSession(Host host, Cluster cluster, int node, int lane, Key key, Via via, Wire wire, Socket socket) {
         this.node = node;
+        this.presenceAddress = cluster.presenceAddress(node);
         this.host = host;
         this.memory = host.memory();
         this.nodesMemory = memory;
@@ -157,6 +163,12 @@ public final class NodeSession {
     /** Null until there is one. */
     public Session session() {
         return session;
+    }
+
+    /** Encrypts the datagram that has been begun, and sends it to the node's presence port. There must be a session. */
+    public void sendToPresencePort() {
+        presenceKey = presenceKey == null ? session.key().forPresence(wire, false) : presenceKey;
+        wire.send(socket, presenceAddress, presenceKey);
     }
 
     /** Where the node's answers come. If that is not the {@link #pipe}, it only shows whether the node leads. */
@@ -383,6 +395,7 @@ public final class NodeSession {
     private void adopt(Session opened, long nowNs) {
         dropRegion();
         session = opened;
+        presenceKey = null;
         history = 0;
         refusedAnswer = null;
         isAskedForProof = false;

@@ -31,15 +31,6 @@ public final class ConnectedKeys {
         return count;
     }
 
-    /** A time until which every one of those lanes has been reading its socket. A lane reports ten times a second. */
-    public static long listenedUntilNs(SequencerPipe[] lanes) {
-        long untilNs = Long.MAX_VALUE;
-        for (SequencerPipe lane : lanes) {
-            untilNs = Math.min(untilNs, lane.keys.publishedNs);
-        }
-        return untilNs;
-    }
-
     void add(long keyId) {
         int bit = Hashing.hash(keyId, BITS - 1);
         next[bit / Long.SIZE] |= 1L << bit;

@@ -30,7 +30,7 @@ import org.agrona.DirectBuffer;
  * sessions turns at the sequencer, and sends each its answers once they are committed.
  */
 public final class Lane implements Worker, AutoCloseable {
-    private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long SWEEP_NS = SocketProgress.SWEEP_NS;
     /** A receive that brings this many has probably left more behind. */
     private static final int DEEP_QUEUE_DATAGRAMS = 32;
 
@@ -64,8 +64,6 @@ public final class Lane implements Worker, AutoCloseable {
     private long nowNs;
     private long busyNs;
     private long sweepDueNs;
-    private long datagramsSinceSweep;
-    private int dropsAtSweep;
     private long handOffDueNs = Long.MIN_VALUE;
     /** Whether the sequencer has yet to be shown new requests, or room for its replies. */
     private boolean owesHandOff;
@@ -86,7 +84,7 @@ public final class Lane implements Worker, AutoCloseable {
         this.name = "lane-" + index;
         this.sequencerPipe = sequencerPipe;
         this.coreNetwork = coreNetwork;
-        this.presence = new PresenceReceiver(coreNetwork, directory.succession);
+        this.presence = new PresenceReceiver(coreNetwork, directory);
         this.wire = new Wire(node.host(), node.settings().datagramBytes());
         long address = node.cluster().laneAddress(node.id(), index);
         this.socket = node.open(sequencerPipe.laneNetwork, address);
@@ -151,11 +149,11 @@ public final class Lane implements Worker, AutoCloseable {
         socket.flush();
         answerStage.reach(commit);
         coalescingDelay.onCycle(datagrams, more < DEEP_QUEUE_DATAGRAMS, work > 0, nowNs);
-        datagramsSinceSweep += datagrams;
+        sequencerPipe.progress.onReceived(more == 0);
         if (nowNs >= sweepDueNs) {
             sweepDueNs = nowNs + SWEEP_NS;
             sequencerPipe.isLaneSaturated = coalescingDelay.isSaturated();
-            noteOverflow();
+            sequencerPipe.progress.sweep(socket, nowNs);
             publisherSessions.sweep(terms.isCurrent(nowNs), nowNs);
             publisherSessions.noteKeysInTouch(sequencerPipe.keys, nowNs);
             callEveryone();
@@ -209,14 +207,8 @@ public final class Lane implements Worker, AutoCloseable {
         dirty.add(publisherSession);
     }
 
-    private void noteOverflow() {
-        int drops = socket.drops();
-        sequencerPipe.dropsPerDatagram = (double) (drops - dropsAtSweep) / Math.max(1, datagramsSinceSweep);
-        dropsAtSweep = drops;
-        datagramsSinceSweep = 0;
-    }
-
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        sequencerPipe.progress.onDatagram(length);
         int type = wire.open(buffer, offset, length);
         if (type == Wire.MALFORMED) {
             if (acceptor.answerProbe(from, buffer, offset, length)) {

@@ -18,6 +18,8 @@ public final class LaneDirectory {
     /** Each lane has so many further places, for operators' commands. Those can end a shortage, as by revoking a key. */
     static final int KEPT_PLACES = 4;
 
+    public final PresenceSessions presence;
+
     final Secret cookies;
     final SessionRefusals refusals;
     final int placesPerLane;
@@ -33,6 +35,7 @@ public final class LaneDirectory {
 
     public LaneDirectory(Settings settings, Secret cookies) {
         this.cookies = cookies;
+        this.presence = new PresenceSessions(settings);
         this.refusals = new SessionRefusals("publishers", settings.maxSessions());
         this.placesPerLane = Math.ceilDiv(settings.maxSessions(), settings.lanes());
         this.roomFromNs = new AtomicLongArray(settings.lanes());

@@ -14,11 +14,21 @@ final class PresenceReceiver {
     private final PresenceDecoder presence = new PresenceDecoder();
     private final PresenceEntryDecoder entry = new PresenceEntryDecoder();
     private final Network coreNetwork;
-    private final SessionSuccession succession;
+    private final LaneDirectory directory;
 
-    PresenceReceiver(Network coreNetwork, SessionSuccession succession) {
-        this.succession = succession;
+    PresenceReceiver(Network coreNetwork, LaneDirectory directory) {
+        this.directory = directory;
         this.coreNetwork = coreNetwork;
+    }
+
+    /** Points the decoder at the open datagram's next entry. Returns false if there is none. */
+    static boolean readEntry(Wire wire, PresenceEntryDecoder entry) {
+        if (wire.restBytes() < PresenceEntryDecoder.BLOCK_LENGTH) {
+            return false;
+        }
+        entry.wrap(wire.in(), wire.restOffset(), PresenceEntryDecoder.BLOCK_LENGTH, PresenceEntryDecoder.SCHEMA_VERSION);
+        wire.skip(PresenceEntryDecoder.BLOCK_LENGTH);
+        return true;
     }
 
     /** Returns false if the wire's open datagram is malformed. {@code leadership} is null unless this node leads. */
@@ -29,18 +39,16 @@ final class PresenceReceiver {
         if (leadership == null || (sender.isClosed && presence.isClosing() == 0)) {
             return true;
         }
-        for (; wire.restBytes() >= PresenceEntryDecoder.BLOCK_LENGTH; wire.skip(PresenceEntryDecoder.BLOCK_LENGTH)) {
-            entry.wrap(
-                    wire.in(),
-                    wire.restOffset(),
-                    PresenceEntryDecoder.BLOCK_LENGTH,
-                    PresenceEntryDecoder.SCHEMA_VERSION);
+        while (readEntry(wire, entry)) {
             Grant grant = sender.session.grant();
             GatewayReports.Holder holder = leadership.gateways.holder(entry.client(), entry.token());
             if (holder == null
                     || !grant.mayPublishAs(entry.client())
                     || !holder.advanceSerial(entry.token(), sender.session.id(), presence.serial())) {
                 continue;
+            }
+            if (holder.isTwins() && !directory.presence.hasHeard(entry.client(), entry.token())) {
+                holder.hasTwinOnLanesOnly = true;
             }
             holder.heldBackPercent = entry.heldBackPercent();
             holder.path = sender instanceof RelayedSession
@@ -49,7 +57,7 @@ final class PresenceReceiver {
             holder.keyId = grant.keyId();
             holder.address = sender.session.address();
             boolean wakes = presence.isClosing() != 0
-                    ? leadership.gateways.onClosing(holder, entry.token(), succession.stopForwarding(sender))
+                    ? leadership.gateways.onClosing(holder, entry.token(), directory.succession.stopForwarding(sender))
                     : leadership.gateways.onPresence(holder, entry.client(), entry.token(), entry.wantedTimeNs());
             if (wakes) {
                 coreNetwork.wake();

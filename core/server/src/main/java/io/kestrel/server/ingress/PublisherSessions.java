@@ -239,6 +239,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         directory.succession.add(publisherSession);
         counts.add(publisherSession.keyId());
         publisherSession.capShare = new CapShare(node.key().newestIdOf(publisherSession.keyId()));
+        directory.presence.onOpened(session, nowNs);
         node.outdatedClients().onOpened(session);
         publishRoom();
         if (region != null) {
@@ -338,6 +339,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         forgetPlace(publisherSession);
         slots.set(publisherSession.slot, null);
         counts.remove(publisherSession.keyId());
+        directory.presence.onClosed(publisherSession.session);
         node.outdatedClients().onClosed(publisherSession.session);
         lane.sequencerPipe.queue(publisherSession.slot).account.onSessionEnded();
         if (publisherSession.stopForwarding().getAsBoolean()) {

@@ -38,8 +38,8 @@ public final class SequencerPipe {
     public volatile Leadership leadership;
     /** Set by the lane. */
     public volatile boolean isLaneSaturated;
-    /** Set by the lane: how many packets its socket has lately dropped for each datagram that it took. */
-    public volatile double dropsPerDatagram;
+
+    public final SocketProgress progress = new SocketProgress();
 
     final ConnectedKeys keys = new ConnectedKeys();
 

@@ -46,6 +46,11 @@ public final class MeteredSocket implements Socket {
     }
 
     @Override
+    public int backlogBytes() {
+        return socket.backlogBytes();
+    }
+
+    @Override
     public int drops() {
         return socket.drops();
     }

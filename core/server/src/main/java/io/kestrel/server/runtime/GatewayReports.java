@@ -27,15 +27,22 @@ public final class GatewayReports {
         /** The serial of the latest report about each twin, or about the one gateway, by token and random session ID. Null until one has come. */
         private Long2LongHashMap serials;
 
-        /** Set by a lane, and cleared by the consensus thread. */
+        /** Set by a lane or the presence worker, and cleared by the consensus thread. */
         public volatile boolean isHeard = true;
+
+        /** Likewise: a twin has reported, or may yet, whose reports are not known to reach the presence port. */
+        public volatile boolean hasTwinOnLanesOnly = true;
 
         /** Null until the gateway has closed. Then it says whether the sequencer has finished with all that its session had sent. */
         private volatile BooleanSupplier isDrained;
-        /** For the consensus thread: the client's last number when it last looked, and its observed time at the last sign of life. */
+        /** For the consensus thread: the client's last number when it last looked. */
         public long lastSeq;
 
+        /** For the consensus thread: the presence port's observed time at the last sign of life. */
         public long heardNs;
+
+        /** For the consensus thread: the lanes' observed time at the last sign of life that may have had no other way to come. */
+        public long heardByLanesNs;
 
         /** Other threads than the consensus thread may read it only for statistics. */
         public final ClientRecord record;
@@ -51,6 +58,10 @@ public final class GatewayReports {
             this.record = record;
             this.firstToken = record.token();
             this.lastToken = record.lastToken();
+        }
+
+        public boolean isTwins() {
+            return firstToken > 0;
         }
 
         /** Whether the gateway has closed, and no message of its session is still to come. */

@@ -6,13 +6,15 @@ import io.kestrel.consensus.Departures;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Frame;
-import io.kestrel.server.ingress.ConnectedKeys;
 import io.kestrel.server.ingress.LaneDirectory;
+import io.kestrel.server.ingress.PresenceSessions;
 import io.kestrel.server.ingress.SequencerPipe;
+import io.kestrel.server.ingress.SocketProgress;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.GatewayReports;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Address;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochNanoClock;
@@ -20,19 +22,11 @@ import org.agrona.concurrent.EpochNanoClock;
 /**
  * Appends the events that no request causes: that a gateway has closed or fallen silent, and that a requested time has passed.
  *
- * <p>Silence is measured in <i>observed time</i>, which starts with this leader's epoch and runs only while every lane is reading its
- * socket and a majority is answering. So neither an election nor a pause of this node is blamed on a gateway.
- * While a lane's socket overflows, that time runs slowly. It does not stop, or an overload would hide a dead gateway for good.
+ * <p>A gateway is silent once a timeout of {@link ObservedTime} has passed at every socket that its reports depend on. If they are
+ * known to reach the presence port, that port is enough, and no overload of the lanes matters. Any other gateway, such as one of
+ * release 0.3.0, depends on the lanes as well.
  */
 public final class EventWriter {
-    /** Twice the time between a lane's reports. A longer step was a stall, which is not observed time. */
-    private static final long MAX_STEP_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    /** With 1, as many of a live gateway's reports would get through as usual. But a dropped packet may hold many datagrams. */
-    private static final int SLOWDOWN_PER_DROP = 16;
-
-    private static final int MAX_SLOWDOWN = 32;
-
     /** Any publisher can ask for time events, so their rate is bounded. */
     private static final long MIN_TIME_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -46,7 +40,9 @@ public final class EventWriter {
     private static final long NAME_CACHE_NS = TimeUnit.SECONDS.toNanos(31);
 
     private final Sequencer sequencer;
-    private final SequencerPipe[] lanes;
+    private final PresenceSessions presence;
+    private final ObservedTime portTime;
+    private final ObservedTime laneTime;
     private final ClientTable clients;
     private final Chain chain;
     private final GatewayReports reports;
@@ -59,8 +55,6 @@ public final class EventWriter {
     /** The clients that need no such allowance, as a session had named them when this node was elected. */
     private final Set<Integer> connected;
 
-    private long observedNs;
-    private long listenedUntilNs;
     private long lookDueNs;
     /** The index of the next client to review. It is beyond the table between two reviews. The first starts at once, as the lanes believe only the holders that it lists. */
     private int nextClient;
@@ -77,20 +71,22 @@ public final class EventWriter {
             Quorum quorum,
             EpochNanoClock stamps) {
         this.sequencer = sequencer;
-        this.lanes = lanes;
         this.clients = replica.replicatedState.clients();
         this.chain = replica.chain;
         this.reports = reports;
         this.quorum = quorum;
         this.stamps = stamps;
         this.timeoutNs = node.settings().gatewayTimeoutNs();
-        this.listenedUntilNs = node.nowNs();
-        this.lookDueNs = listenedUntilNs + LOOK_NS;
+        long nowNs = node.nowNs();
+        this.lookDueNs = nowNs + LOOK_NS;
         long returnNs = HANDSHAKE_POLLS * timeoutNs
                 + (Address.isNamed(node.cluster().laneAddress(node.id(), 0)) ? NAME_CACHE_NS : 0);
         LaneDirectory directory = lanes[0].directory;
-        this.reachableNs = directory.inTouchSinceNs(listenedUntilNs) + returnNs;
-        this.connected = reachableNs > listenedUntilNs ? directory.namedClients() : Set.of();
+        this.presence = directory.presence;
+        this.portTime = new ObservedTime(nowNs, presence.progress);
+        this.laneTime = new ObservedTime(nowNs, Arrays.stream(lanes).map(lane -> lane.progress).toArray(SocketProgress[]::new));
+        this.reachableNs = directory.inTouchSinceNs(nowNs) + returnNs;
+        this.connected = reachableNs > nowNs ? directory.namedClients() : Set.of();
         clients.setFenceListener(this::watch);
     }
 
@@ -116,17 +112,10 @@ public final class EventWriter {
     }
 
     private void advanceObservedTime(long nowNs) {
-        long untilNs = Math.min(ConnectedKeys.listenedUntilNs(lanes), quorum.heardNs(nowNs));
-        if (untilNs > listenedUntilNs) {
-            double drops = 0;
-            for (SequencerPipe lane : lanes) {
-                drops = Math.max(drops, lane.dropsPerDatagram);
-            }
-            int slowdown = 1 + (int) Math.min(MAX_SLOWDOWN - 1, SLOWDOWN_PER_DROP * drops);
-            observedNs += Math.min(untilNs - listenedUntilNs, MAX_STEP_NS) / slowdown;
-            listenedUntilNs = untilNs;
-            nextClient = nextClient == Integer.MAX_VALUE ? 0 : nextClient;
-        }
+        long majorityHeardNs = quorum.heardNs(nowNs);
+        boolean hasPassed = portTime.advance(majorityHeardNs);
+        hasPassed |= laneTime.advance(majorityHeardNs);
+        nextClient = hasPassed && nextClient == Integer.MAX_VALUE ? 0 : nextClient;
     }
 
     private int reviewSlice(long nowNs) {
@@ -148,17 +137,28 @@ public final class EventWriter {
     /** A departure that finds no room is appended by a later review. */
     private void review(ClientRecord client, GatewayReports.Holder known, long nowNs) {
         GatewayReports.Holder holder = known == null ? watch(client) : known;
-        if (holder.isHeard || holder.lastSeq != client.lastSeq()) {
+        long allowanceNs = known == null && !connected.contains(client.id()) ? Math.max(0, reachableNs - nowNs) : 0;
+        boolean isHeard = holder.isHeard || holder.lastSeq != client.lastSeq();
+        if (isHeard) {
             holder.isHeard = false;
             holder.lastSeq = client.lastSeq();
-            holder.heardNs = observedNs
-                    + Math.min(nowNs - listenedUntilNs, 2 * MAX_STEP_NS)
-                    + (known == null && !connected.contains(client.id()) ? Math.max(0, reachableNs - nowNs) : 0);
+            holder.heardNs = portTime.at(nowNs) + allowanceNs;
+        }
+        if (holder.isTwins() ? holder.hasTwinOnLanesOnly : isHeard) {
+            holder.hasTwinOnLanesOnly = false;
+            holder.heardByLanesNs = laneTime.at(nowNs) + allowanceNs;
         }
         boolean isClosed = holder.isClosed();
-        if ((isClosed || observedNs - holder.heardNs >= timeoutNs) && sequencer.hasRoomForEvent()) {
+        if ((isClosed || isSilent(client, holder)) && sequencer.hasRoomForEvent()) {
             Departures.append(sequencer.appender(), client, isClosed);
         }
+    }
+
+    /** Twins may be of different releases, so it proves nothing of the others that one of them reaches the presence port. */
+    private boolean isSilent(ClientRecord client, GatewayReports.Holder holder) {
+        return portTime.passedSince(holder.heardNs) >= timeoutNs
+                && (laneTime.passedSince(holder.heardByLanesNs) >= timeoutNs
+                        || (!holder.isTwins() && presence.hasHeard(client.id(), client.token())));
     }
 
     private GatewayReports.Holder watch(ClientRecord client) {

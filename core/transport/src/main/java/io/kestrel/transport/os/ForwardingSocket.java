@@ -27,6 +27,11 @@ public abstract class ForwardingSocket implements Socket {
     }
 
     @Override
+    public int backlogBytes() {
+        return socket.backlogBytes();
+    }
+
+    @Override
     public int drops() {
         return socket.drops();
     }

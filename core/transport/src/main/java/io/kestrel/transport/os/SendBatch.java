@@ -20,6 +20,7 @@ final class SendBatch {
 
     // After the data come the first nine words that SO_MEMINFO gives, and then their length.
     private static final int MEMINFO_BYTES = 9 * Integer.BYTES;
+    private static final int RMEM_ALLOC = END;
     private static final int WMEM_ALLOC = END + 2 * Integer.BYTES;
     private static final int SNDBUF = END + 3 * Integer.BYTES;
     private static final int DROPS = END + 8 * Integer.BYTES;
@@ -103,6 +104,11 @@ final class SendBatch {
     /** As {@link io.kestrel.transport.Socket#drops}. */
     int drops(int socket) {
         return readMemoryInfo(socket) ? memory.getInt(DROPS) : 0;
+    }
+
+    /** As {@link io.kestrel.transport.Socket#backlogBytes}. The kernel counts its own overhead for each packet too. */
+    int backlogBytes(int socket) {
+        return readMemoryInfo(socket) ? memory.getInt(RMEM_ALLOC) : 0;
     }
 
     private boolean readMemoryInfo(int socket) {

@@ -85,6 +85,11 @@ final class UdpSocket implements Socket {
     }
 
     @Override
+    public int backlogBytes() {
+        return closed ? 0 : network.sendBatch().backlogBytes(descriptor);
+    }
+
+    @Override
     public int drops() {
         return closed ? 0 : network.sendBatch().drops(descriptor);
     }

@@ -60,6 +60,8 @@ class UdpNetworkTest {
 
         assertThat(receiver.drops()).isBetween(packets / 2, packets - 1);
         assertThat(sender.drops()).isZero();
+        assertThat(receiver.backlogBytes()).isGreaterThanOrEqualTo((packets - receiver.drops()) * 60_000);
+        assertThat(sender.backlogBytes()).isZero();
     }
 
     @Test

@@ -57,6 +57,11 @@ final class SimSocket implements Socket {
     }
 
     @Override
+    public int backlogBytes() {
+        return inbox.stream().mapToInt(datagram -> datagram.onWire().length).sum();
+    }
+
+    @Override
     public int drops() {
         return drops;
     }
