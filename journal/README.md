@@ -339,3 +339,4 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Deleting wire version 8](deleting-version-8.md)
 - [The stream's start](the-streams-start.md)
 - [Messages that do not fit a packet](messages-that-do-not-fit.md)
+- [A port for presence](a-port-for-presence.md)
