@@ -18,3 +18,12 @@ The run kept no count of drops, so that this happened there is an inference. The
 The kernel counts a dropped packet once, though it may hold many datagrams. So the loss is understated, which the factor of 16 allows for. That was not measured on real sockets.
 
 **Tests.** `OverflowingLaneTest`, and `UdpNetworkTest.socketThatNobodyReadsCountsWhatItDrops`.
+
+## The second fix
+
+An independent check then ran 420 gateways against a lane that was short of a core, on real sockets. A dead gateway was reported after 24 s or more, which was the price of the slowdown. Live ones were still reported in 7 runs of 8, as time counted while the lane read reports that were seconds old.
+
+Reports now also go to [a port and a thread of their own](../a-port-for-presence.md), which has the options, the cost and what is left. In the same two cases, the dead gateway is reported after 3 s, and no live one is. The slowdown stays for gateways that depend on the lanes, and their time now waits for the backlog.
+
+**Tests.** `OverflowingLaneTest`, of which three failed before: a dead gateway with and without an election, and reports behind a backlog.
+`StreamEventsTest.idleGatewayIsNotReportedThroughElectionsPausesAndOutages` cut a gateway off from every port, to stand for the overflow of stalled lanes. That is now true silence, so it blocks the lanes' ports for that, and repeats the whole cut with the presence thread stalled too.

@@ -94,7 +94,8 @@ class OverflowingLaneTest {
 
     @Test
     void timeDoesNotCountWhileReportsWaitUnreadBehindABacklog() {
-        Rig hasty = new Rig(rig.cluster.settings().toBuilder().gatewayTimeoutNs(SECOND).build());
+        Rig hasty = new Rig(
+                rig.cluster.settings().toBuilder().gatewayTimeoutNs(SECOND).build());
         List<Event> heard = StreamEventsTest.listen(hasty);
         blockPresencePorts(hasty, hasty.outside);
         new Sender(hasty, hasty.outside, 1).awaitOpen();

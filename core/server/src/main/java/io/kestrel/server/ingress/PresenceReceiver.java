@@ -26,7 +26,8 @@ final class PresenceReceiver {
         if (wire.restBytes() < PresenceEntryDecoder.BLOCK_LENGTH) {
             return false;
         }
-        entry.wrap(wire.in(), wire.restOffset(), PresenceEntryDecoder.BLOCK_LENGTH, PresenceEntryDecoder.SCHEMA_VERSION);
+        entry.wrap(
+                wire.in(), wire.restOffset(), PresenceEntryDecoder.BLOCK_LENGTH, PresenceEntryDecoder.SCHEMA_VERSION);
         wire.skip(PresenceEntryDecoder.BLOCK_LENGTH);
         return true;
     }

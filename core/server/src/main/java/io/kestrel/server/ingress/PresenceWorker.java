@@ -74,7 +74,8 @@ public final class PresenceWorker extends AbstractWorker {
         }
         // After a restart, clients report under sessions that this process has never had.
         Reporter reporter = sessions.get(wire.session());
-        if (reporter == null || replicatedState.isRevoked(reporter.session.grant().keyId())) {
+        if (reporter == null
+                || replicatedState.isRevoked(reporter.session.grant().keyId())) {
             return;
         }
         reporter.key = reporter.key == null ? reporter.session.key().forPresence(wire, true) : reporter.key;

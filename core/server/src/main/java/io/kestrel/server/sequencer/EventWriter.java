@@ -84,7 +84,8 @@ public final class EventWriter {
         LaneDirectory directory = lanes[0].directory;
         this.presence = directory.presence;
         this.portTime = new ObservedTime(nowNs, presence.progress);
-        this.laneTime = new ObservedTime(nowNs, Arrays.stream(lanes).map(lane -> lane.progress).toArray(SocketProgress[]::new));
+        this.laneTime = new ObservedTime(
+                nowNs, Arrays.stream(lanes).map(lane -> lane.progress).toArray(SocketProgress[]::new));
         this.reachableNs = directory.inTouchSinceNs(nowNs) + returnNs;
         this.connected = reachableNs > nowNs ? directory.namedClients() : Set.of();
         clients.setFenceListener(this::watch);
