@@ -94,11 +94,9 @@ public final class PresenceSessions {
     }
 
     private void forgetClosed(long heardBeforeNs) {
-        for (Reporter reporter : reporters.values()) {
-            if (reporter.isClosed && reporter.heardNs < heardBeforeNs) {
-                reporter.isForgotten = true;
-                reporters.remove(reporter.session.presenceId(), reporter);
-            }
-        }
+        reporters.values().removeIf(reporter -> {
+            reporter.isForgotten = reporter.isClosed && reporter.heardNs < heardBeforeNs;
+            return reporter.isForgotten;
+        });
     }
 }
