@@ -504,6 +504,7 @@
     <field name="storeBefore" id="11" type="int64" description="From an admin key: the cold tier is to get all before this offset now. Otherwise 0"/>
     <field name="wantsOnlySeal" id="12" type="int8" description="From a peer: 1 if a node that is recovering is to answer too"/>
     <field name="prefixEnd" id="20" type="int64" sinceVersion="9" description="From a peer that wants the two logs compared: where its own ends. Otherwise 0"/>
+    <field name="challenge" id="90" type="int64" sinceVersion="10" description="From the latest Account of that node. An order to expire lapses with it"/>
   </sbe:message>
   <sbe:message name="Account" id="51">
     <field name="nonce" id="1" type="int64"/>
@@ -544,6 +545,7 @@
     <field name="withheldEnd" id="64" type="int64" sinceVersion="9" description="The furthest order of an earlier release that this node has or has heard of"/>
     <field name="isOldestUnexpired" id="65" type="int8" sinceVersion="10" description="The log's start has passed this node's oldest segment, though that is not due to expire"/>
     <field name="soleHolders" id="66" type="int16" sinceVersion="10" description="From a leader to a tool: a bit for each slot whose member may hold unexpired messages that no other has"/>
+    <field name="challenge" id="90" type="int64" sinceVersion="10"/>
   </sbe:message>
   <sbe:message name="RangeQuery" id="52" blockLength="80" description="From a peer: the range lies within one stride">
     <field name="nonce" id="1" type="int64"/>

@@ -12,6 +12,7 @@ import io.kestrel.server.integrity.DigestQuorum;
 import io.kestrel.server.integrity.DigestWorker;
 import io.kestrel.server.integrity.DiskRereads;
 import io.kestrel.server.integrity.ExpiryExchange;
+import io.kestrel.server.peer.PeerChallenges;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.retention.ClusterExpiryRule;
 import io.kestrel.server.retention.ExpiryProposer;
@@ -50,6 +51,7 @@ final class ArchiveServices {
             Resources resources,
             NodeStorage storage,
             PeerArchives peers,
+            PeerChallenges challenges,
             LogClock clock,
             BooleanSupplier leads) {
         this.expiryRule =
@@ -74,8 +76,8 @@ final class ArchiveServices {
         BooleanSupplier isFull = () -> retention.isFull(writer.durable());
         ExpiryExchange expiry = new ExpiryExchange(
                 node, storage, digester, expiryRule.retention(), start, proposer, cold::oldestInAnyTier, isFull);
-        DigestWorker.Parts parts =
-                new DigestWorker.Parts(storage, writer, digester, digestQuorum, peers, expiry, leads, cold, rereads);
+        DigestWorker.Parts parts = new DigestWorker.Parts(
+                storage, writer, digester, digestQuorum, peers, expiry, challenges, leads, cold, rereads);
         List<Worker> workers = new ArrayList<>(List.of(new DigestWorker(node, digestNetwork, parts)));
         Memory memory = node.host().memory();
         workers.add(worker(

@@ -259,7 +259,8 @@ public final class Node implements AutoCloseable {
         PeerArchives archives = new PeerArchives(node);
         ClockFile clockFile = new ClockFile(node, segments, resources.network());
         workers.add(clockFile.worker());
-        archiveServices = new ArchiveServices(node, resources, storage, archives, clockFile.clock, nodeStatus::leads);
+        archiveServices = new ArchiveServices(
+                node, resources, storage, archives, peers.challenges, clockFile.clock, nodeStatus::leads);
         ArchiveReader archive = new ArchiveReader(
                 host,
                 terms,

@@ -527,10 +527,7 @@ class LoggedExpiryTest extends LossScenario {
     }
 
     private void send(ExpiryOrder order) {
-        Host host = cluster.outside.start("sender").host();
-        new ArchiveStatusClient(host, host.networks().get(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), _ -> {})
-                .order(order);
-        cluster.world.runFor(SECOND);
+        operator.send(cluster.key(Grant.Role.ADMIN, 0), order);
     }
 
     private void startWithSmallDisk(Site site) {

@@ -21,6 +21,7 @@ import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.replica.StartMode.Expired;
 import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.sim.world.Bucket;
+import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
@@ -28,6 +29,7 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -171,6 +173,52 @@ class ManualExpiryTest {
 
         send(Grant.Role.ADMIN, order);
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() == CUT);
+    }
+
+    /** The order is kept from the nodes, and recorded. They get it only later, or after all have restarted. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordedOrderExpiresNothingOnceItsChallengeHasLapsed(boolean nodesRestart) {
+        start(false);
+        ExpiryOrder order = plan(From.position(CUT)).order();
+        Host host = cluster.outside.start("operator").host();
+        ArchiveStatusClient nodes = new ArchiveStatusClient(
+                host, host.networks().get(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), _ -> {});
+        nodes.ask(-1, -1);
+        cluster.world.runFor(SECOND / 20);
+        nodes.poll();
+        List<Datagram> recording = new ArrayList<>();
+        cluster.fabric.tap(recording::add);
+        cluster.sites.forEach(site -> cluster.fabric.cut(cluster.outside, site.host));
+        nodes.order(order);
+        List<Datagram> orders = List.copyOf(recording);
+        cluster.sites.forEach(site -> cluster.fabric.mend(cluster.outside, site.host));
+        assertThat(orders).hasSize(3);
+
+        if (nodesRestart) {
+            cluster.sites.forEach(Site::kill);
+            cluster.sites.forEach(Site::start);
+            cluster.awaitHealthy();
+        } else {
+            cluster.world.runFor(10 * SECOND);
+        }
+        orders.forEach(it -> cluster.fabric.deliver(it, 0));
+        cluster.world.runFor(2 * SECOND);
+
+        requireStreamStartsAt(0);
+    }
+
+    /** The leader still believes that it leads when the order comes, and is elected again afterwards. */
+    @Test
+    void orderThatNoMajorityConfirmsLapses() {
+        start(false);
+        ExpiryOrder order = plan(From.position(CUT)).order();
+        cluster.sites.forEach(site -> site.hold("core", 10 * SECOND));
+
+        send(Grant.Role.ADMIN, order);
+        cluster.world.runFor(15 * SECOND);
+
+        requireStreamStartsAt(0);
     }
 
     /** The node that has the order returns only after the others have gone on from an older backup, at the same offsets. */
@@ -474,8 +522,7 @@ class ManualExpiryTest {
         cluster.await("it is revoked", revocation::isDone);
         assertThat(revocation).isCompleted();
 
-        new ArchiveStatusClient(host, host.networks().get(), cluster.cluster, revoked, _ -> {}).order(order);
-        cluster.world.runFor(SECOND);
+        new ExpiryOperator(cluster).send(revoked, order);
     }
 
     private void fillUp() {
@@ -488,10 +535,7 @@ class ManualExpiryTest {
     }
 
     private void send(Grant.Role role, ExpiryOrder order) {
-        Host host = cluster.outside.start("sender").host();
-        new ArchiveStatusClient(host, host.networks().get(), cluster.cluster, cluster.key(role, 0), _ -> {})
-                .order(order);
-        cluster.world.runFor(SECOND);
+        new ExpiryOperator(cluster).send(cluster.key(role, 0), order);
     }
 
     private ManualExpiry.Plan plan(From before) {

@@ -38,6 +38,8 @@ public final class ArchiveStatusClient {
     private final QueryEncoder query = new QueryEncoder();
     private final AccountDecoder account = new AccountDecoder();
     private final long[] answered;
+    /** By slot, the latest that each node has issued. */
+    private final long[] challenges = new long[MemberList.SLOTS];
 
     private final NanoClock clock;
     private final long lifeNs;
@@ -97,7 +99,7 @@ public final class ArchiveStatusClient {
         send(segment, except, new ExpiryOrder(streamId, 0, 0), 0);
     }
 
-    /** Asks every node, and gives it that order, which only an admin key can. */
+    /** Asks every node, and gives it that order, which only an admin key can. It counts only at a node that has lately answered. */
     public void order(ExpiryOrder order) {
         send(-1, -1, order, 0);
     }
@@ -126,6 +128,7 @@ public final class ArchiveStatusClient {
         Cluster cluster = directory.cluster();
         for (int node : storeBefore > 0 ? cluster.memberList().voterIds() : askedIds()) {
             if (node != except) {
+                query.challenge(challenges[MemberList.slotOf(node)]);
                 wire.send(socket, cluster.notaryAddress(node), sharedKey);
             }
         }
@@ -188,6 +191,7 @@ public final class ArchiveStatusClient {
             return;
         }
         answered[slot] = account.nonce();
+        challenges[slot] = account.challenge();
         listener.accept(new ArchiveStatus(
                 node,
                 account.leads() != 0,

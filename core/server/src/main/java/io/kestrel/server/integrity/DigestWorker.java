@@ -3,8 +3,10 @@ package io.kestrel.server.integrity;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Counter;
 import io.kestrel.log.StreamId;
+import io.kestrel.server.peer.PeerChallenges;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.ExpiryOrder;
@@ -48,6 +50,7 @@ public final class DigestWorker extends AbstractWorker {
             DigestQuorum digestQuorum,
             PeerArchives peers,
             ExpiryExchange expiry,
+            PeerChallenges challenges,
             BooleanSupplier leads,
             ColdServices cold,
             DiskRereads rereads) {
@@ -264,8 +267,16 @@ public final class DigestWorker extends AbstractWorker {
         if (grant.mayAdminister() && query.orderedEnd() > 0) {
             ExpiryOrder order = new ExpiryOrder(
                     query.streamId(), query.orderedHistory(), node.geometry().segmentStart(query.orderedEnd()));
-            parts.expiry.onOrder(grant.keyId(), order);
+            parts.expiry.onOrder(grant.keyId(), order, orderLapsesNs());
         }
+    }
+
+    /** A tool of 0.3.0 shows no challenge. Until the raise its order counts all the same, as it would under a leader of that release. */
+    private long orderLapsesNs() {
+        boolean isExcused = query.actingVersion() < ClusterVersion.RELEASE_0_4
+                && parts.storage.replicatedState.version().inForce() < ClusterVersion.RELEASE_0_4;
+        long nowNs = node.nowNs();
+        return parts.challenges.lapsesNs(isExcused ? parts.challenges.issue(nowNs) : query.challenge(), nowNs);
     }
 
     private SharedKey keyOf(Grant grant) {
@@ -298,6 +309,7 @@ public final class DigestWorker extends AbstractWorker {
                 .prefixEnd(prefix.end())
                 .prefixChecksum(prefix.checksum())
                 .nonce(query.nonce())
+                .challenge(parts.challenges.issue(node.nowNs()))
                 .asked(query.segment())
                 .oldest(sharedKey == peerKey ? firstHeld() : parts.storage.segments.oldest())
                 .commit(parts.storage.terms.commit())

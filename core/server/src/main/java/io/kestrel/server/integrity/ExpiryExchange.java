@@ -66,7 +66,7 @@ public final class ExpiryExchange {
 
     /** Returns whether a further order has come into force. */
     boolean poll() {
-        unconfirmed.poll();
+        unconfirmed.poll(node.nowNs());
         start.followLog();
         proposer.review(oldest.getAsLong(), expirableEnd());
         long acceptedEnd = proposer.acceptedEnd();
@@ -84,9 +84,9 @@ public final class ExpiryExchange {
     }
 
     /** From a key that may administer. Only a leader takes it. */
-    void onOrder(long keyId, ExpiryOrder order) {
+    void onOrder(long keyId, ExpiryOrder order, long lapsesNs) {
         if (proposer.takesOrders() && order.end() <= storage.terms.commit()) {
-            unconfirmed.add(keyId, order, node.nowNs());
+            unconfirmed.add(keyId, order, node.nowNs(), lapsesNs);
         }
     }
 

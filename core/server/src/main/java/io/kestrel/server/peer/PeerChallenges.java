@@ -60,6 +60,11 @@ public final class PeerChallenges {
         return ageTicks <= lifeTicks && ageTicks >= -lifeTicks;
     }
 
+    /** When that challenge ceases to be current; the present time if it is not. */
+    public long lapsesNs(long echo, long nowNs) {
+        return isCurrent(echo, nowNs) ? issuedByNs(echo) + lifeNs : nowNs;
+    }
+
     /** Whether the wire's open datagram, whose trailer has been read, is recent and new. True at most once for each. */
     public boolean isFresh(Wire wire, ReplayWindow window, long nowNs) {
         boolean isFresh = isCurrent(wire.echo(), nowNs) && window.accept(wire.number(), wire.echo() - offset);

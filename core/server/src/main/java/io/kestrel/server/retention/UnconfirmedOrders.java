@@ -9,11 +9,11 @@ import java.util.function.LongPredicate;
 
 /**
  * Holds each {@link ExpiryOrder} from an operator until its key is known to be good. As with Raft's read index, that is once a majority
- * has confirmed a leader after the order came, and this node has all that was committed by then, revocations included. It belongs to
- * the digest worker's thread.
+ * has confirmed a leader after the order came, and this node has all that was committed by then, revocations included. An order lapses
+ * with the challenge that it showed, so neither a recording nor a long outage can carry it out later. It belongs to the digest worker's thread.
  */
 public final class UnconfirmedOrders {
-    private record Held(ExpiryOrder order, long cameNs) {}
+    private record Held(ExpiryOrder order, long cameNs, long lapsesNs) {}
 
     private final TermBuffers terms;
     private final LongPredicate isRevoked;
@@ -27,19 +27,28 @@ public final class UnconfirmedOrders {
     }
 
     /** {@code nowNs} must have been read after the order was received. The nodes' key is never revoked, so its order need not wait. */
-    public void add(long keyId, ExpiryOrder order, long nowNs) {
+    public void add(long keyId, ExpiryOrder order, long nowNs, long lapsesNs) {
+        if (nowNs >= lapsesNs) {
+            return;
+        }
         if (Key.isNodesId(keyId)) {
             taker.accept(order);
         } else {
-            byKey.merge(keyId, new Held(order, nowNs), (first, next) -> first.order.equals(order) ? first : next);
+            byKey.merge(
+                    keyId,
+                    new Held(order, nowNs, lapsesNs),
+                    (first, next) -> first.order.equals(order)
+                            ? new Held(order, first.cameNs, Math.max(first.lapsesNs, lapsesNs))
+                            : next);
         }
     }
 
-    /** Passes on the orders whose keys have proved good, and drops those of revoked keys. */
-    public void poll() {
+    /** Passes on the orders whose keys have proved good, and drops those that have lapsed or are of revoked keys. */
+    public void poll(long nowNs) {
         if (!byKey.isEmpty()) {
             long confirmedNs = terms.confirmedNs();
             byKey.keySet().removeIf(isRevoked::test);
+            byKey.values().removeIf(held -> nowNs >= held.lapsesNs);
             byKey.values().stream().filter(held -> confirmedNs > held.cameNs).forEach(held -> taker.accept(held.order));
             byKey.values().removeIf(held -> confirmedNs > held.cameNs);
         }
