@@ -615,3 +615,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-1315: a C subscriber from the next number skipped events](wrong-1315-a-c-subscriber-from-a-number-skipped-events.md)
 - [hang-1073: C sessions locked others out of their relay](hang-1073-c-sessions-locked-a-relay.md)
 - [hang-1064: one accepted message stopped every SoupBinTCP reader, or both MoldUDP64 lines](hang-1064-one-message-stopped-readers-and-lines.md)
+- [access-1040: a revoked relay went on serving over SoupBinTCP and C](access-1040-a-revoked-relay-went-on-serving.md)
+- [access-1041: after `format`, every revoked key worked again](access-1041-format-let-revoked-keys-back-in.md)
+- [access-1042: a C program read the whole stream with a key that it had made itself](access-1042-a-home-made-key-read-through-c.md)
+- [access-1043: a recorded order to expire deleted messages when it was sent again](access-1043-a-recorded-order-expired-messages.md)
+- [access-1044: `key revoke` reported success for an ID that was never issued](access-1044-a-mistyped-id-was-a-success.md)

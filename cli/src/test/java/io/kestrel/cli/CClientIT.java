@@ -33,11 +33,14 @@ import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.HolderQuery;
 import java.io.File;
+import io.kestrel.transport.Key;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -388,6 +391,55 @@ class CClientIT {
         assertThat(reader.lines("message")).hasSize(1);
         assertThat(impostors)
                 .allSatisfy(driver -> assertThat(driver.awaitLine("")).startsWith("failed " + TIMED_OUT));
+    }
+
+    /** Its maker runs a node of its own at the address of one that is down. That node accepts the key. */
+    @Test
+    void homeMadeKeyReadsNothingThoughItsMakerAnswersAtANodesAddress() {
+        try (ProcessCluster own = ProcessCluster.started(3)) {
+            Path at = own.folder.resolve("c/relay");
+            startRelay(own, ProcessCluster.freePorts(2), at);
+            own.node(2).terminate().succeeds();
+            Key root = Key.found(own.cluster.id(), new SecureRandom());
+            Path rootFile = own.folder.resolve("home-made-root.key");
+            Path homeMade = own.folder.resolve("home-made.key");
+            KeyFile.write(rootFile, root);
+            KeyFile.write(homeMade, root.issue(new Grant(0x4200, Grant.Role.SUBSCRIBE, 0, 0)));
+            Run impostor = own.run("node", "--id=2", "--data", own.folder.resolve("impostor"), "--key", rootFile);
+            Run.until("it runs", () -> impostor.stdout().contains("runs at"));
+            subscriberAt(at, own.addKey("genuine", "--role=subscribe"), PATIENT_MS)
+                    .opened();
+
+            CDriver reader = subscriberAt(at, homeMade, 5000);
+
+            assertThat(reader.awaitLine("")).startsWith("failed " + TIMED_OUT);
+        }
+    }
+
+    @Test
+    void relayWhoseKeyIsRevokedExitsServesNobodyMoreAndDoesNotStartAgain() {
+        try (ProcessCluster own = ProcessCluster.started(3)) {
+            Path at = own.folder.resolve("c/relay");
+            Path relayKey = own.addKey("relay", "--role=relay");
+            int port = ProcessCluster.freePorts(2);
+            Run revoked = startRelay(own, port, at);
+            CDriver reader = subscriberAt(at, own.addKey("reader", "--role=subscribe"), PATIENT_MS)
+                    .opened();
+            own.publish(1, "before\n");
+            reader.awaitLine("message");
+
+            Run _ = own.run("key", "revoke", relayKey);
+
+            revoked.failsWith(1, "relay's key has been revoked");
+            own.publish(1, "after\n");
+            awaitInterruption(reader);
+            own.run("relay", "--listen=127.0.0.1:" + port, "--c-socket", at).failsWith(1, "has been revoked");
+            assertThat(reader.lines("message")).hasSize(1);
+        }
+    }
+
+    private CDriver subscriberAt(Path at, Path keyFile, long timeoutMs) {
+        return driver("subscriber", at, keyFile, timeoutMs, FROM_LIVE, 0);
     }
 
     @Test

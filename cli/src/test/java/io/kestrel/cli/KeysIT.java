@@ -251,6 +251,56 @@ class KeysIT {
     }
 
     @Test
+    void mistypedIdIsRevokedAndCappedButNeverReportedAsASuccess() {
+        Path key = add("stolen.key", "--role=publish", "--client=44");
+        String mistyped = HexFormat.of().toHexDigits(KeyFile.read(key).grant().keyId() ^ 0x10);
+
+        cluster.run("key", "cap", mistyped, "1MB").failsWith(1, "has no key " + mistyped, "may publish 1000000");
+        for (int i = 0; i < 2; i++) {
+            cluster.run("key", "revoke", mistyped).failsWith(1, "has no key " + mistyped, "is revoked");
+        }
+
+        cluster.pub("order\n", "--client=44", "--key", key).succeeds();
+    }
+
+    @Test
+    void keyFromAnotherFolderIsRevokedByItsIdWithAnErrorAndByItsFileWithout() {
+        Key nodeKey = KeyFile.read(cluster.folder.resolve(KeyFile.NODE));
+        Path key = cluster.folder.resolve("foreign.key");
+        KeyFile.write(key, nodeKey.issue(new Grant(0x4500, Grant.Role.PUBLISH, 45, 45)));
+
+        cluster.run("key", "revoke", "0000000000004500").failsWith(1, "is revoked");
+
+        cluster.pub("order\n", "--client=45", "--key", key).failsWith(1, "revoked");
+        cluster.run("key", "revoke", key).succeeds();
+    }
+
+    /** The first start of each ends before the election, which needs every node. */
+    @Test
+    void keyStaysRevokedInAStreamThatIsFormattedAfterwards() {
+        try (ProcessCluster again = ProcessCluster.started(3)) {
+            Path key = again.addKey("leaked", "--role=publish", "--client=7");
+            again.run("key", "revoke", key).succeeds();
+            again.loseEveryDisk();
+            for (int id : again.ids()) {
+                again.run("format", "--id", id, "--data", again.data(id)).succeeds();
+                Run first = again.start(id);
+                Run.until("it runs", () -> first.stdout().contains("runs at"));
+                first.terminate().succeeds();
+            }
+
+            again.ids().forEach(again::start);
+            again.awaitHealthy();
+
+            again.pub("order\n", "--client=7", "--key", key).failsWith(1, "revoked");
+            again.publish(1, "after the revocation's record\n");
+            again.kill(again.ids());
+            again.ids().forEach(again::start);
+            again.pub("order\n", "--client=7", "--timeout=60s", "--key", key).failsWith(1, "revoked");
+        }
+    }
+
+    @Test
     void revocationThatTimesOutIsNotedAsItMayYetBeCommitted() {
         try (ProcessCluster down = ProcessCluster.planned(3)) {
             for (int i = 0; i < 2; i++) {

@@ -1,6 +1,7 @@
 package io.kestrel.chost;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.transport.Key;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -11,4 +12,5 @@ import java.util.function.Supplier;
  * @param cluster with the latest members
  * @param knownEnd the position before which the relay has seen every revocation. That goes back to 0 before the relay forgets any.
  */
-public record OwnRelay(long address, Supplier<Cluster> cluster, LongSupplier knownEnd, LongPredicate isRevoked) {}
+public record OwnRelay(
+        long address, Key key, Supplier<Cluster> cluster, LongSupplier knownEnd, LongPredicate isRevoked) {}

@@ -100,7 +100,7 @@ final class Reading implements Role, Subscriber.Handler {
         this.outlet = outlet;
         this.keyId = hello.key.grant().keyId();
         this.behindAfterNs = cluster.settings().behindAfterNs();
-        this.proof = new KeyProof(host, network, relay.cluster(), hello.key);
+        this.proof = new KeyProof(host, network, relay, hello.key);
         // With the relay named, it maps no other memory than that one's, whose revocations it can check.
         Subscriber.Options options = new Subscriber.Options(Via.AUTO, List.of(relay.address())).with(hello.filter);
         this.subscribers = from -> {

@@ -5,6 +5,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.log.Memory;
 import io.kestrel.log.os.LentMemory;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.KnownMembers;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Worker;
@@ -68,7 +69,8 @@ final class Session implements Worker {
         this.relay = relay;
         this.cluster = relay.cluster().get();
         this.memory = new LentMemory(shared.memory());
-        this.host = shared.with(memory);
+        // Its program could forge a list of members, which must then mislead no other session.
+        this.host = shared.with(memory).with(new KnownMembers());
         this.sockets = host.networks().get();
         long longestNs = Hello.isSubscribers(region) ? MAX_READERS_LEASE_NS : Long.MAX_VALUE;
         this.leaseNs = Math.clamp(2 * cluster.settings().gatewayTimeoutNs(), MIN_LEASE_NS, longestNs);

@@ -5,8 +5,10 @@ import io.kestrel.client.GroupMember;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.TurnedAwayException;
 import io.kestrel.log.Filter;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Rejection;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -169,7 +171,10 @@ final class LiveSession implements GroupMember.BlockHandler, AutoCloseable {
 
     @Override
     public synchronized void onFailure(RuntimeException why) {
-        failure = why;
+        // The broadcast reads with the relay's key, so the user's own may be good.
+        failure = why instanceof TurnedAwayException away && away.rejection() == Rejection.REVOKED
+                ? new KestrelException("This relay's key has been revoked; log in at another relay.", why)
+                : why;
         notifyAll();
     }
 

@@ -5,6 +5,8 @@ import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.ColdStores;
 import io.kestrel.cli.cluster.LastLossFile;
+import io.kestrel.cli.cluster.RevokedKeysFile;
+import io.kestrel.cli.process.Errors;
 import io.kestrel.cli.process.Output;
 import io.kestrel.cli.process.UsageException;
 import io.kestrel.client.Cluster;
@@ -28,6 +30,7 @@ import picocli.CommandLine.Option;
             "The first election needs every node. The new stream gets an ID of its own and",
             "starts at position 0, so positions from any earlier stream mean nothing in it.",
             "Never format to replace a lost disk: run `kestrel node` on an empty folder.",
+            "Keys stay revoked if a founder has the file revoked-keys. Caps do not stay.",
             "",
             "With a cold tier, it waits for the store, and refuses one that belongs to an",
             "earlier stream. It leaves a probe there, by which the nodes find that they see",
@@ -63,6 +66,12 @@ public final class FormatCommand implements Runnable {
         format(members, node, data, Files.exists(mark));
         if (hasStore) {
             leave(mark);
+        }
+        Path revoked = RevokedKeysFile.beside(cluster.file()).path();
+        if (!Files.exists(revoked)) {
+            Errors.say(
+                    "There is no " + revoked
+                            + ". If you have ever revoked a key, put that file beside some founder's cluster file before its first start, or the key works again.");
         }
         LastLossFile.beside(cluster.file()).delete();
         output.print(

@@ -62,7 +62,8 @@ final class KeyCapCommand implements Runnable {
         if (bytesPerSecond != null && (removes || bytesPerSecond < 1 || bytesPerSecond > Integer.MAX_VALUE)) {
             throw new UsageException("Give either a size from 1B to 2GB, or --remove.");
         }
-        long keyId = NamedKey.find(target, client).id();
+        NamedKey named = NamedKey.find(target, client);
+        long keyId = named.id();
         Operator operator = client.operator();
         AdminClient.Report ruling = commit(operator, AdminChange.nothing(keyId), timeout);
         long newestId = ruling.newestRoot() | Key.serialOf(keyId);
@@ -73,6 +74,7 @@ final class KeyCapCommand implements Runnable {
         }
         long cap = capInForce(ruling);
         String text = "Key " + describe(keyId, cap, ruling);
+        named.requireIssued(client, text);
         if (cap == 0 && newestId != keyId) {
             // A retired ID shares nothing, but whoever names it means the key.
             AdminClient.Report renewal = commit(operator, AdminChange.nothing(newestId), timeout);

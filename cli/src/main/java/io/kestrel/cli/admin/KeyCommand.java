@@ -265,6 +265,7 @@ public final class KeyCommand {
                 "",
                 "After a change of the nodes' key, name the key's present ID. It fails for an",
                 "earlier one, unless issued-keys leads from that to the present one.",
+                "It revokes an ID that issued-keys has never issued too, but then exits 1.",
                 "",
                 "It first notes the ID in the file revoked-keys, beside the cluster file; keep",
                 "that for `node --accept-loss`. Shared memory is guarded by its folder's",
@@ -298,7 +299,6 @@ public final class KeyCommand {
         @Override
         public Void call() throws InterruptedException {
             NamedKey named = NamedKey.find(target, client);
-            Grant grant = named.grant();
             long keyId = named.id();
             if (Key.isNodesId(keyId)) {
                 throw new KestrelException(
@@ -322,11 +322,13 @@ public final class KeyCommand {
                 register.noteRevoked(each);
             }
             ids.requireWhole(askMembers(operator));
-            if (grant == null || grant.role() == Grant.Role.RELAY) {
+            named.requireIssued(client, "That ID is revoked, in case it was made in another folder.");
+            if (named.file() == null || named.file().grant().role() == Grant.Role.RELAY) {
                 Duration wait =
                         Duration.ofNanos(Relay.believedForNs(client.cluster().settings()));
                 Errors.say("The revocation is committed. Waiting " + wait.toSeconds()
-                        + " s, for which the readers of a relay with that key may still believe it.");
+                        + " s, for which the readers of a relay with that key may still believe it."
+                        + " If it was a relay's, revoke the keys of that relay's SoupBinTCP users and C programs too.");
                 Thread.sleep(wait);
             }
             for (long each : keyIds) {

@@ -8,6 +8,7 @@ import io.kestrel.cli.process.Output;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.OperatorFile;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
@@ -160,6 +162,12 @@ public record KeyRegister(Path clusterFile) {
                     "Several keys are named " + name + "; give one of the IDs " + String.join(", ", ids) + ".");
         }
         return HexFormat.fromHexDigitsToLong(ids.getFirst());
+    }
+
+    /** Whether it has issued keys, but none with that serial number. A line that only notes a revocation issues nothing. */
+    public boolean lacks(long keyId) {
+        Set<Long> issued = names().keySet();
+        return !issued.isEmpty() && issued.stream().noneMatch(id -> Key.serialOf(id) == Key.serialOf(keyId));
     }
 
     /** By ID, the names of the keys that have one. */

@@ -257,8 +257,6 @@ public final class NodeCommand implements Runnable {
             DeathNotices deathNotices,
             CompletableFuture<Void> stop) {
         long address = cluster.peerAddress(id);
-        long[] revoked =
-                mode.acceptsLoss() ? RevokedKeysFile.beside(options.file()).read() : new long[0];
         CompletableFuture<ImportNeededException> again = new CompletableFuture<>();
         CompletableFuture<?> end = CompletableFuture.anyOf(stop, again);
         Host host = Hosts.of(cluster);
@@ -274,7 +272,7 @@ public final class NodeCommand implements Runnable {
                         () -> watchdog.stuckThreads() == 0 && node.state().isReady(cluster.settings()),
                         ListingService.of(node, key)::answer);
                 LifelineWatcher _ = deathNotices.watchPeersOf(node, host);
-                Crew crew = Crew.ofNode(workers(node, revoked, records), cluster.settings(), again);
+                Crew crew = Crew.ofNode(workers(node, mode, records), cluster.settings(), again);
                 store) {
             Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);
             watchdog.watch(crew.threads());
@@ -322,9 +320,12 @@ public final class NodeCommand implements Runnable {
         return listed;
     }
 
-    private static List<Worker> workers(Node node, long[] revoked, LossRecords records) {
+    private List<Worker> workers(Node node, StartMode mode, LossRecords records) {
         records.onOpened();
-        node.rememberRevoked(revoked);
+        // The file is only the operator's note, so it counts only at the founding of a stream or a history.
+        if (mode.acceptsLoss() || node.startedUnfounded()) {
+            node.rememberRevoked(RevokedKeysFile.beside(options.file()).read());
+        }
         return node.workers();
     }
 

@@ -9,6 +9,7 @@ import io.kestrel.cli.doctor.AddressCheck;
 import io.kestrel.cli.metrics.Metrics;
 import io.kestrel.cli.metrics.MetricsServer;
 import io.kestrel.cli.metrics.Watchdog;
+import io.kestrel.cli.process.Deadline;
 import io.kestrel.cli.process.Output;
 import io.kestrel.cli.process.Termination;
 import io.kestrel.cli.process.UsageException;
@@ -29,10 +30,14 @@ import io.kestrel.transport.Worker;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +59,8 @@ public final class RelayCommand implements Runnable {
     private static final String RELAY_KEY = "relay.key";
     private static final String USERS = "users";
     private static final int MAX_THREADS = 64;
+    private static final Duration SOURCE_WAIT = Duration.ofSeconds(1);
+    private static final long LOOK_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     @Mixin
     ClusterOption options;
@@ -159,6 +166,7 @@ public final class RelayCommand implements Runnable {
         List<Long> feeds = options.feeds(upstreams);
         CompletableFuture<Void> stop = Termination.interceptInServer();
         try (Relay relay = startRelay(cluster, address, feeds);
+                Crew crew = startAndAwaitSource(relay, cluster);
                 SoupServer soup = soupAddress == null ? null : serveSoup(relay, address);
                 MoldServer mold = line.map(it -> new MoldServer(
                                 () -> relay.cluster().withRelays(List.of(address)), relay::isCurrent, key(), it))
@@ -170,14 +178,13 @@ public final class RelayCommand implements Runnable {
                                 relay, watchdog, () -> soup == null ? 0 : soup.sessions(), Optional.ofNullable(mold)),
                         () -> watchdog.stuckThreads() == 0 && relay.isCurrent() && (mold == null || mold.isSending()),
                         ListingService.of(relay)::answer);
-                Crew crew = new Crew(workersOf(relay), cluster.settings());
                 CHost _ = cSocket == null ? null : serveC(relay, address)) {
             Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);
             watchdog.watch(crew.threads());
             output.print(
                     "The relay runs at " + listen + "; metrics are at " + metrics.url() + ".",
                     Output.object().put("pid", ProcessHandle.current().pid()).put("metrics", metrics.url()));
-            stop.join();
+            awaitWhileUnrevoked(relay, stop::isDone);
         }
     }
 
@@ -190,6 +197,31 @@ public final class RelayCommand implements Runnable {
             Hosts.BUDGET.limitDescriptors(() -> (system.getMaxFileDescriptorCount() - own) / 4 * 3);
         }
         return relay;
+    }
+
+    /** A revoked relay that is restarted must not serve its users for a moment each time. In an outage it starts all the same. */
+    private Crew startAndAwaitSource(Relay relay, Cluster cluster) {
+        Crew crew = new Crew(workersOf(relay), cluster.settings());
+        Deadline deadline = new Deadline(soupAddress == null && cSocket == null ? Duration.ZERO : SOURCE_WAIT);
+        try {
+            awaitWhileUnrevoked(relay, () -> relay.commit() > 0 || deadline.hasPassed());
+            return crew;
+        } catch (KestrelException e) {
+            crew.close();
+            throw e;
+        }
+    }
+
+    /** SoupBinTCP and C sessions read and publish with their users' keys, so only the end of this process stops them all. */
+    private static void awaitWhileUnrevoked(Relay relay, BooleanSupplier isOver) {
+        while (!relay.isOwnKeyRevoked()) {
+            if (isOver.getAsBoolean()) {
+                return;
+            }
+            LockSupport.parkNanos(LOOK_NS);
+        }
+        throw new KestrelException(
+                "This relay's key has been revoked, so it serves nobody; make a new one with `kestrel key add --role relay`.");
     }
 
     private List<Worker> workersOf(Relay relay) {
@@ -211,7 +243,9 @@ public final class RelayCommand implements Runnable {
     }
 
     private CHost serveC(Relay relay, long address) {
-        return new CHost(cSocket, new OwnRelay(address, relay::cluster, relay::endPosition, relay::isRevokedForGood));
+        return new CHost(
+                cSocket,
+                new OwnRelay(address, relay.key(), relay::cluster, relay::endPosition, relay::isRevokedForGood));
     }
 
     private Key key() {

@@ -51,7 +51,6 @@ final class ArchiveServices {
             Resources resources,
             NodeStorage storage,
             PeerArchives peers,
-            PeerChallenges challenges,
             LogClock clock,
             BooleanSupplier leads) {
         this.expiryRule =
@@ -71,7 +70,7 @@ final class ArchiveServices {
         this.cold = new ColdServices(node, storage, peers, digester, expiryRule, start);
     }
 
-    List<Worker> workers(DiskWriter writer, Retention retention) {
+    List<Worker> workers(DiskWriter writer, Retention retention, PeerChallenges challenges) {
         DigestQuorum digestQuorum = new DigestQuorum(digester, node.slot(), node.members(), leads, writer::durable);
         BooleanSupplier isFull = () -> retention.isFull(writer.durable());
         ExpiryExchange expiry = new ExpiryExchange(

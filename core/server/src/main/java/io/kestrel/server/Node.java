@@ -91,6 +91,7 @@ public final class Node implements AutoCloseable {
     private ClientCensus clients;
     private ReaderCensus readers;
     private boolean startedInMidLoss;
+    private boolean startedUnfounded;
     private Runnable completeStart;
 
     /**
@@ -194,6 +195,11 @@ public final class Node implements AutoCloseable {
         return dater.gapEnd();
     }
 
+    /** Whether its folder had been formatted, and had yet to meet a leader, when it started. */
+    public boolean startedUnfounded() {
+        return startedUnfounded;
+    }
+
     /** For any thread: the operator's word that those keys were revoked, whatever the log says. The nodes' own never is. */
     public void rememberRevoked(long[] keyIds) {
         revoked.remember(Arrays.stream(keyIds).filter(id -> !Key.isNodesId(id)).toArray());
@@ -248,6 +254,7 @@ public final class Node implements AutoCloseable {
         NodeStorage storage = new NodeStorage(node, disk, store, mode);
         peers.enter(storage.history());
         startedInMidLoss = !storage.history().isBegunBy(storage.replicatedState.commit());
+        startedUnfounded = storage.state().disk() == DiskState.FORMATTED;
         chain = storage.chain;
         this.replicatedState = storage.replicatedState;
         revoked = storage.replicatedState.revokedKeys();
@@ -259,8 +266,7 @@ public final class Node implements AutoCloseable {
         PeerArchives archives = new PeerArchives(node);
         ClockFile clockFile = new ClockFile(node, segments, resources.network());
         workers.add(clockFile.worker());
-        archiveServices = new ArchiveServices(
-                node, resources, storage, archives, peers.challenges, clockFile.clock, nodeStatus::leads);
+        archiveServices = new ArchiveServices(node, resources, storage, archives, clockFile.clock, nodeStatus::leads);
         ArchiveReader archive = new ArchiveReader(
                 host,
                 terms,
@@ -344,7 +350,7 @@ public final class Node implements AutoCloseable {
         Retention retention = housekeeping.retention;
         workers.add(housekeeping);
         workers.add(housekeeping.sparesHelper);
-        workers.addAll(archiveServices.workers(writer, retention));
+        workers.addAll(archiveServices.workers(writer, retention, peers.challenges));
         SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage);
         clients = new ClientCensus(() -> sequencerPipes[0].leadership, terms, replicatedState.keyCaps(), node);
         ConsensusWorker.Parts parts = new ConsensusWorker.Parts(

@@ -85,6 +85,23 @@ public record Host(
                 budget);
     }
 
+    public Host with(KnownMembers other) {
+        return new Host(
+                clock,
+                bootClock,
+                ticks,
+                wallClock,
+                random,
+                memory,
+                networks,
+                threads,
+                resolver,
+                locator,
+                other,
+                encryption,
+                budget);
+    }
+
     public Host with(Memory other) {
         return new Host(
                 clock,

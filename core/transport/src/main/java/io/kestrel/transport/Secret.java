@@ -60,7 +60,7 @@ public final class Secret {
         return hmac("datagram", context);
     }
 
-    boolean isSameAs(Secret other) {
+    public boolean isSameAs(Secret other) {
         return this == other || MessageDigest.isEqual(bytes, other.bytes);
     }
 

@@ -117,6 +117,16 @@ public final class SourceDiagnosis {
                 .min(Comparator.comparing(why -> why != Rejection.REVOKED));
     }
 
+    /** Whether {@link #rejection} is a revocation. This allocates nothing. */
+    public boolean isKeyRevoked() {
+        for (FeedSource source : selector.sources) {
+            if (source.handshake.rejection() == Rejection.REVOKED) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Whether a node that is in touch with a leader has lately answered with another history than the one that this keeps to. */
     public boolean hearsOfOtherHistory() {
         return Arrays.stream(selector.sources)

@@ -9,6 +9,7 @@ import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.SharedKey;
+import io.kestrel.transport.TicketCheck;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.WriteLimit;
 import io.kestrel.transport.wire.ReceiptDecoder;
@@ -160,14 +161,14 @@ final class NodeAuth implements ReaderAuth {
         byte[] ticket = issued != null
                 ? ticket(reader, relay, issued)
                 : nodeKey.issue(reader).ticketFor(nodeKey.issue(relay));
-        boolean isStillIssued = RetiredKeys.wordOf(ticket) == in.ticketWord();
+        boolean isStillIssued = TicketCheck.wordOf(ticket) == in.ticketWord();
         if (isStillIssued && !revoked.contains(reader.keyId()) && !revoked.contains(relay.keyId())) {
             outdated.onTicket(reader, from, wire.commonVersion(), nowNs);
         }
         wire.begin(new ReceiptEncoder())
                 .session(in.session())
                 .isAnswer(Wire.flag(true))
-                .ticketVerdict(isStillIssued ? RetiredKeys.STILL_ISSUED : RetiredKeys.RETIRED);
+                .ticketVerdict(isStillIssued ? TicketCheck.STILL_ISSUED : TicketCheck.RETIRED);
         wire.send(feed.socket, from, sharedKey);
         return true;
     }

@@ -7,11 +7,10 @@ import io.kestrel.transport.Roots;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
+import io.kestrel.transport.TicketCheck;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReceiptDecoder;
-import io.kestrel.transport.wire.ReceiptEncoder;
 import io.kestrel.transport.wire.TicketDecoder;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,10 +28,6 @@ import java.util.concurrent.TimeUnit;
  * that a node issues through this relay is fresh at once.
  */
 final class RetiredKeys {
-    /** A Receipt's {@code ticketVerdict}. It is 0 in one that is about a revocation. */
-    static final byte STILL_ISSUED = 1;
-
-    static final byte RETIRED = 2;
 
     private static final long CHECK_GAP_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -69,7 +64,6 @@ final class RetiredKeys {
     private final Queue<Shown> checked = new ArrayDeque<>();
 
     private final Set<Long> retired = ConcurrentHashMap.newKeySet();
-    private final ReceiptEncoder out = new ReceiptEncoder();
     private final TicketDecoder issued = new TicketDecoder();
     private final byte[] issuedTicket = new byte[Secret.WRAPPED_BYTES];
     private final ReceiptDecoder in = new ReceiptDecoder();
@@ -86,11 +80,6 @@ final class RetiredKeys {
         this.nextRequest = nonce;
     }
 
-    /** Stands for a ticket in a Receipt. It is never 0. */
-    static long wordOf(byte[] ticket) {
-        return ByteBuffer.wrap(ticket).getLong() | 1;
-    }
-
     /** For any thread. */
     boolean contains(long keyId) {
         return !retired.isEmpty() && retired.contains(keyId);
@@ -101,7 +90,7 @@ final class RetiredKeys {
         if (Roots.haveSameLabel(reader.keyId(), relay.keyId())) {
             return true;
         }
-        fresh.shownWords.put(reader, wordOf(ticket));
+        fresh.shownWords.put(reader, TicketCheck.wordOf(ticket));
         Shown shown = watch(reader);
         shown.isShownAgain = true;
         if (!shown.isRefused && fresh.contains(shown.ticketWord, nowNs)) {
@@ -119,7 +108,7 @@ final class RetiredKeys {
                 && issued.relayLastClient() == relay.lastClient()
                 && wire.restBytes() == Secret.WRAPPED_BYTES) {
             wire.in().getBytes(wire.restOffset(), issuedTicket);
-            fresh.add(wordOf(issuedTicket), nowNs);
+            fresh.add(TicketCheck.wordOf(issuedTicket), nowNs);
         }
     }
 
@@ -156,7 +145,7 @@ final class RetiredKeys {
         if (shown == null || !wire.read(in) || in.ticketVerdict() <= 0 || !wire.authenticate(sharedKey)) {
             return false;
         }
-        shown.isRefused = in.ticketVerdict() == RETIRED;
+        shown.isRefused = in.ticketVerdict() == TicketCheck.RETIRED;
         setRetired(shown, shown.isRefused);
         if (shown.isRefused) {
             fresh.remove(shown.ticketWord);
@@ -198,23 +187,7 @@ final class RetiredKeys {
     }
 
     private void ask(Shown shown, long source) {
-        Grant reader = shown.reader;
-        wire.begin(out)
-                .session(shown.request)
-                .relayKeyId(relay.keyId())
-                .relayFirstClient(relay.firstClient())
-                .relayLastClient(relay.lastClient())
-                .ticketWord(shown.ticketWord)
-                .keyId(reader.keyId())
-                .role(reader.role().ordinal())
-                .firstClient(reader.firstClient())
-                .lastClient(reader.lastClient())
-                .firstTopic(reader.readLimit().firstTopic())
-                .endTopic(reader.readLimit().endTopic())
-                .readFlags(reader.readLimit().flags())
-                .isWriteLimited(Wire.flag(reader.writeLimit().isLimited()))
-                .firstWriteTopic(reader.writeLimit().firstTopic())
-                .lastWriteTopic(reader.writeLimit().lastTopic());
+        TicketCheck.begin(wire, shown.request, relay, shown.reader, shown.ticketWord);
         wire.send(socket, source, sharedKey);
         socket.flush();
     }

@@ -53,6 +53,7 @@ public final class Relay implements AutoCloseable {
     private final MemberDirectory directory;
     private final List<Feed> senders = new ArrayList<>();
     private final List<Worker> workers = new ArrayList<>();
+    private final RelayReceiver receiver;
     private Forwarder forwarder;
 
     /**
@@ -161,8 +162,9 @@ public final class Relay implements AutoCloseable {
             resources.add(upstream::close);
             workers.add(archive.addThread(resources.network()));
             workers.addAll(senders);
-            workers.add(new RelayReceiver(
-                    host, settings, network, upstream, terms, index, replicatedState, new RelayFeeds(senders)));
+            this.receiver = new RelayReceiver(
+                    host, settings, network, upstream, terms, index, replicatedState, new RelayFeeds(senders));
+            workers.add(receiver);
             Network sweepNetwork = resources.network();
             Sweeper sweeper = new Sweeper(
                     host, sweepNetwork, settings.geometry(), listenAddress, terms, counters, (ring, start) -> {
@@ -230,6 +232,11 @@ public final class Relay implements AutoCloseable {
     /** For any thread: whether that key's revocation has been relayed, or a change of the nodes' key has retired it. */
     public boolean isRevoked(long keyId) {
         return replicatedState.isRevokedForGood(keyId) || senders.stream().anyMatch(feed -> feed.isRetired(keyId));
+    }
+
+    /** For any thread. The relay is sent nothing of its own revocation's record, and so has only its sources' word. */
+    public boolean isOwnKeyRevoked() {
+        return receiver.isKeyRevoked;
     }
 
     /** As {@link #isRevoked}, without the retired keys, and with no allocation. */

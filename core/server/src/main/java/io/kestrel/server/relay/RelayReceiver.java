@@ -71,6 +71,9 @@ final class RelayReceiver extends AbstractWorker {
 
     private long hopefulUntilNs = Long.MIN_VALUE;
 
+    /** For any thread: a source has said, under this relay's own secret, that its key is revoked. */
+    volatile boolean isKeyRevoked;
+
     RelayReceiver(
             Host host,
             Settings settings,
@@ -123,6 +126,9 @@ final class RelayReceiver extends AbstractWorker {
             feeds.group.source = upstream.sourceAddress();
         }
         warnings.poll(nowNs);
+        if (work == 0 && upstream.diagnosis().isKeyRevoked()) {
+            isKeyRevoked = true;
+        }
         return work;
     }
 
