@@ -12,6 +12,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #define SECOND_NS (1000 * MILLISECOND_NS)
@@ -77,13 +78,45 @@ static bool is_own_group(gid_t group) {
     return is_own;
 }
 
+/* The last number in the first line of that file, or the fallback. */
+static unsigned long last_number_in(const char *path, unsigned long fallback) {
+    FILE *file = fopen(path, "re");
+    char line[128];
+    unsigned long number = fallback;
+    if (file != NULL) {
+        if (fgets(line, sizeof line, file) != NULL) {
+            const char *space = strrchr(line, ' ');
+            number = strtoul(space != NULL ? space : line, NULL, 10);
+        }
+        fclose(file);
+    }
+    return number;
+}
+
+/* In a user namespace, every ID that it does not map reads as the overflow ID, which therefore names nobody. */
+static bool names_somebody(unsigned long id, const char *map, const char *overflow) {
+    return last_number_in(map, UINT32_MAX) == UINT32_MAX || id != last_number_in(overflow, 65534);
+}
+
+/* Whether the kernel lets only that folder's owner and group in, so that getting in shows this user to be either. */
+static bool admits_only_members(int folder, const struct stat *status) {
+    char path[32];
+    snprintf(path, sizeof path, "/proc/self/fd/%d", folder);
+    return (status->st_mode & S_IRWXO) == 0 && getxattr(path, "system.posix_acl_access", NULL, 0) < 0 &&
+           (errno == ENODATA || errno == ENOTSUP);
+}
+
 /*
  * Whoever listens gets the key, and anybody can make a folder in /tmp or /dev/shm. So the folder must be this user's
  * or root's, or be shared with one of this user's groups, which only a member can do.
  */
-static bool is_trusted(const struct stat *folder) {
-    return (folder->st_mode & S_IWOTH) == 0 && (folder->st_uid == geteuid() || folder->st_uid == 0 ||
-                                                ((folder->st_mode & S_IRGRP) != 0 && is_own_group(folder->st_gid)));
+static bool is_trusted(int folder, const struct stat *status) {
+    bool is_owned = (status->st_uid == geteuid() || status->st_uid == 0) &&
+                    names_somebody(status->st_uid, "/proc/self/uid_map", "/proc/sys/kernel/overflowuid");
+    bool is_member = names_somebody(status->st_gid, "/proc/self/gid_map", "/proc/sys/kernel/overflowgid")
+                         ? is_own_group(status->st_gid)
+                         : admits_only_members(folder, status);
+    return (status->st_mode & S_IWOTH) == 0 && (is_owned || ((status->st_mode & S_IRGRP) != 0 && is_member));
 }
 
 static bool identify(int folder, const char *path, struct socket_identity *identity) {
@@ -123,7 +156,7 @@ static bool connect_by(int handover, const char *path, const struct socket_ident
 static int connect_in(struct link *link, int folder, const char *name, struct socket_identity *identity) {
     char by_descriptor[128];
     struct stat status;
-    if (fstat(folder, &status) != 0 || !is_trusted(&status)) {
+    if (fstat(folder, &status) != 0 || !is_trusted(folder, &status)) {
         set_obstacle(link, "Another user could have made the folder of", EPERM);
         return -1;
     }

@@ -620,3 +620,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-1042: a C program read the whole stream with a key that it had made itself](access-1042-a-home-made-key-read-through-c.md)
 - [access-1043: a recorded order to expire deleted messages when it was sent again](access-1043-a-recorded-order-expired-messages.md)
 - [access-1044: `key revoke` reported success for an ID that was never issued](access-1044-a-mistyped-id-was-a-success.md)
+- [access-1046: whoever could write one object in the cold store revoked any key](access-1046-the-store-revoked-any-key.md)
+- [access-1047: in a user namespace, the C library passed its key to a stranger's socket](access-1047-an-unmapped-id-passed-for-ones-own.md)
+- [other-1097: `key rotate finish` overlooked a paused gateway, and locked it out](other-1097-finish-overlooked-a-paused-gateway.md)

@@ -20,6 +20,7 @@ import static io.kestrel.cli.CDriver.TIMED_OUT;
 import static io.kestrel.cli.CDriver.UNMATCHED_BOOKMARK;
 import static io.kestrel.cli.CDriver.untilStarted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.client.Bookmark;
 import io.kestrel.client.Delivery;
@@ -436,6 +437,36 @@ class CClientIT {
             own.run("relay", "--listen=127.0.0.1:" + port, "--c-socket", at).failsWith(1, "has been revoked");
             assertThat(reader.lines("message")).hasSize(1);
         }
+    }
+
+    /** The namespace maps neither the folder's group nor the program's supplementary one, so both read as the overflow ID. */
+    @Test
+    void programInAUserNamespaceTrustsAnUnmappedFolderOnlyIfThatAdmitsOnlyItsGroup() throws IOException {
+        List<String> namespace = List.of("setpriv", "--groups=4343", "unshare", "-r");
+        assumeTrue(
+                new Run(
+                                        cluster.folder,
+                                        new ProcessBuilder(Stream.of(List.of("env", "--"), namespace, List.of("true"))
+                                                .flatMap(List::stream)
+                                                .toList()))
+                                .exitCode()
+                        == 0,
+                "needs root, and user namespaces");
+        Path folder = Files.createDirectory(cluster.folder.resolve("unmapped"));
+        Path at = Files.createLink(folder.resolve("relay"), socket);
+        Supplier<CDriver> open = () -> {
+            drivers.add(new CDriver(library.runUnder(namespace, "driver", "subscriber", at, key, 5000, FROM_LIVE, 0)));
+            return drivers.getLast();
+        };
+        Files.setAttribute(folder, "unix:uid", 4242);
+        Files.setAttribute(folder, "unix:gid", 4242);
+        Files.setAttribute(folder, "unix:mode", 0b111_101_101);
+
+        assertThat(open.get().awaitLine("")).startsWith("failed").contains("Another user could have made");
+
+        Files.setAttribute(folder, "unix:gid", 4343);
+        Files.setAttribute(folder, "unix:mode", 0b111_101_000);
+        untilStarted(open).opened();
     }
 
     private CDriver subscriberAt(Path at, Path keyFile, long timeoutMs) {

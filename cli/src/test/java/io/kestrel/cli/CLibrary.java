@@ -37,9 +37,18 @@ record CLibrary(Path folder) {
 
     /** Starts {@code driver}, or one of the {@code examples}. */
     Run run(String program, Object... arguments) {
+        return runUnder(List.of(), program, arguments);
+    }
+
+    /** As {@link #run}, by way of that command. */
+    Run runUnder(List<String> wrapper, String program, Object... arguments) {
         List<String> words = Stream.of(arguments).map(String::valueOf).toList();
         // A run's files are named after its second word, which must therefore be no path.
-        Stream<String> start = Stream.of("env", "--", folder.resolve(program).toString());
+        Stream<String> start = Stream.of(
+                        List.of("env", "--"),
+                        wrapper,
+                        List.of(folder.resolve(program).toString()))
+                .flatMap(List::stream);
         return new Run(
                 folder, new ProcessBuilder(Stream.concat(start, words.stream()).toList()));
     }

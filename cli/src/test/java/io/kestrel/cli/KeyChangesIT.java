@@ -385,6 +385,22 @@ class KeyChangesIT {
     }
 
     @Test
+    void changeOfTheNodesKeyDoesNotFinishWhileAKeyThatNoNodeSeesIsNeitherRenewedNorRevoked() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path away = add(cluster, "away", "publish");
+            cluster.run("key", "revoke", add(cluster, "gone", "publish")).succeeds();
+            startAndSwitch(cluster);
+            cluster.run("key", "renew", cluster.folder.resolve(KeyFile.OPERATOR))
+                    .succeeds();
+
+            cluster.run("key", "rotate", "finish").failsWith(1, "[away] have not been renewed");
+
+            cluster.run("key", "renew", away).succeeds();
+            cluster.run("key", "rotate", "finish").succeeds();
+        }
+    }
+
+    @Test
     void switchListsAnOldKeyThatOnlyReadsSharedMemory() {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             Path key = add(cluster, "auditor", "subscribe");

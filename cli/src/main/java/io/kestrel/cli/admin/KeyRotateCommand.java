@@ -72,7 +72,7 @@ final class KeyRotateCommand implements Runnable {
      * Retires the old key without waiting for every client. Off, because clients with old keys are locked out. Turn it on when those
      * that are listed may be, as after a leak. See journal/changing-keys.md.
      */
-    @Option(names = "--shut-out", description = "Finish although clients or relays with old keys are connected.")
+    @Option(names = "--shut-out", description = "Finish although old keys are in use, or have not been renewed.")
     boolean mayShutOut;
 
     @Option(names = "--timeout", paramLabel = "TIME", defaultValue = "5s", description = "Default: ${DEFAULT-VALUE}.")
@@ -92,6 +92,7 @@ final class KeyRotateCommand implements Runnable {
         List<OutdatedClient> ofMemory = hasOldKeys ? oldReadersOfMemory(key, operator) : List.of();
         if (!next.equals(key.roots())) {
             requireReached(stragglers(answers, key.roots()).with(ofMemory));
+            requireRenewed(key.roots());
             KeyFile.write(
                     nodeKeyFile != null ? nodeKeyFile : cluster.file().resolveSibling(KeyFile.NODE), key.with(next));
         }
@@ -191,6 +192,18 @@ final class KeyRotateCommand implements Runnable {
         if (step == Step.FINISH && !left.clients().isEmpty() && !mayShutOut) {
             throw new KestrelException(
                     "Clients or relays with old keys are connected, which `kestrel key rotate` lists; renew their keys, or add --shut-out.");
+        }
+    }
+
+    /** The nodes know only who is connected, and the step before this one has restarted them all. The register forgets nobody. */
+    private void requireRenewed(Roots roots) {
+        List<String> left = step == Step.FINISH && !mayShutOut
+                ? new KeyRegister(cluster.file()).unrenewed(roots::isOutdated)
+                : List.of();
+        if (!left.isEmpty()) {
+            throw new KestrelException(
+                    "The old keys " + left + " have not been renewed, and their programs may only be away;"
+                            + " renew or revoke them, or add --shut-out.");
         }
     }
 

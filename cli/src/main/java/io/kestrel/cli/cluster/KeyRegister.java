@@ -77,7 +77,7 @@ public record KeyRegister(Path clusterFile) {
         Map<Long, Long> earlier = new TreeMap<>();
         for (ObjectNode line : read()) {
             if (line.path("renews").asText().matches(ID_PATTERN)) {
-                long id = HexFormat.fromHexDigitsToLong(line.path("id").asText());
+                long id = idIn(line);
                 earlier.put(
                         id, HexFormat.fromHexDigitsToLong(line.path("renews").asText()));
             }
@@ -103,15 +103,36 @@ public record KeyRegister(Path clusterFile) {
         List<Long> ids = new ArrayList<>(idsOfSameKey(keyId));
         ids.removeAll(read().stream()
                 .filter(line -> line.has("retired"))
-                .map(line -> HexFormat.fromHexDigitsToLong(line.path("id").asText()))
+                .map(line -> idIn(line))
                 .toList());
         return ids;
+    }
+
+    /** The names of the keys that pass that test, and have been neither renewed, revoked nor retired. */
+    public List<String> unrenewed(LongPredicate isOutdated) {
+        List<ObjectNode> keys = keys();
+        Set<Long> settled = keys.stream()
+                .filter(key -> !isOutdated.test(idIn(key))
+                        || !key.path("state").asText().equals("issued"))
+                .map(key -> Key.serialOf(idIn(key)))
+                .collect(Collectors.toSet());
+        Set<String> renewed =
+                keys.stream().map(key -> key.path("renews").asText()).collect(Collectors.toSet());
+        return keys.stream()
+                .filter(key -> !settled.contains(Key.serialOf(idIn(key)))
+                        && !renewed.contains(key.path("id").asText()))
+                .map(key -> key.path("name").asText())
+                .toList();
+    }
+
+    private static long idIn(ObjectNode line) {
+        return HexFormat.fromHexDigitsToLong(line.path("id").asText());
     }
 
     /** Notes that the keys which pass that test open nothing any more. {@code handOver} is first given each that was renewed, and its latest ID. */
     public void retire(LongPredicate isOutdated, BiConsumer<Long, Long> handOver) {
         for (ObjectNode key : keys()) {
-            long keyId = HexFormat.fromHexDigitsToLong(key.path("id").asText());
+            long keyId = idIn(key);
             if (isOutdated.test(keyId) && !key.has("retired")) {
                 long latest = idsOfSameKey(keyId).getLast();
                 if (latest != keyId) {
@@ -148,9 +169,7 @@ public record KeyRegister(Path clusterFile) {
     public long idOf(String name) {
         List<String> ids = keys().stream()
                 .filter(key -> name.equals(key.path("name").textValue()) && !key.has("retired"))
-                .map(key -> idsOfSameKey(
-                                HexFormat.fromHexDigitsToLong(key.path("id").asText()))
-                        .getLast())
+                .map(key -> idsOfSameKey(idIn(key)).getLast())
                 .distinct()
                 .map(HexFormat.of()::toHexDigits)
                 .toList();
@@ -175,8 +194,7 @@ public record KeyRegister(Path clusterFile) {
         return keys().stream()
                 .filter(key -> key.has("name"))
                 .collect(Collectors.toMap(
-                        key -> HexFormat.fromHexDigitsToLong(key.path("id").asText()),
-                        key -> key.path("name").asText()));
+                        key -> idIn(key), key -> key.path("name").asText()));
     }
 
     private List<ObjectNode> read() {

@@ -197,7 +197,14 @@ public final class RestoreCommand implements Runnable {
     private void noteRevocations(List<Long> keyIds) {
         RevokedKeysFile file = RevokedKeysFile.beside(options.file());
         List<Long> known = Arrays.stream(file.read()).boxed().toList();
-        keyIds.stream().filter(keyId -> !known.contains(keyId)).forEach(file::add);
+        List<Long> news =
+                keyIds.stream().filter(keyId -> !known.contains(keyId)).toList();
+        news.forEach(file::add);
+        if (!news.isEmpty()) {
+            Errors.say("The source lists the keys "
+                    + news.stream().map(HexFormat.of()::toHexDigits).toList() + " as revoked, so they are now in "
+                    + file.path() + ". Before you accept the loss, remove any that you never revoked.");
+        }
     }
 
     private static Path normalized(String location) {

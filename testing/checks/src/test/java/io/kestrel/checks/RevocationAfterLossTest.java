@@ -2,6 +2,7 @@ package io.kestrel.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.Checksum;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Subscriber;
@@ -20,9 +21,12 @@ import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReceiptEncoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A key is revoked in a part of the stream that is then lost. One record of that is enough to keep it out. All times are virtual. */
 class RevocationAfterLossTest {
@@ -57,6 +61,49 @@ class RevocationAfterLossTest {
         cluster.sites.forEach(Site::wipe);
 
         cluster.handStoreOver();
+        acceptLoss(cluster.sites);
+
+        assertThatItIsOutForGood(subscribe(leaked));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void listInTheStoreThatTheNodesHaveNotSignedRevokesNothing(boolean keepsSignature, boolean acceptsLoss) {
+        cluster = new Disaster(1, 3, true);
+        cluster.writer(2).publish(200).program.kill();
+        revokeAKey();
+        Key innocent = cluster.key(Grant.Role.SUBSCRIBE, 0);
+        cluster.sites.forEach(Site::kill);
+        byte[] stored = cluster.bucket.objects().get("revoked-0");
+        UnsafeBuffer forged =
+                new UnsafeBuffer(Arrays.copyOf(stored, keepsSignature ? stored.length : Long.BYTES + Checksum.BYTES));
+        forged.putLong(0, innocent.grant().keyId());
+        int _ = new Checksum().append(forged, 0, forged.capacity() - Checksum.BYTES);
+        cluster.bucket.objects().put("revoked-0", forged.byteArray());
+
+        if (acceptsLoss) {
+            cluster.sites.forEach(Site::wipe);
+            acceptLoss(cluster.sites);
+        } else {
+            cluster.sites.forEach(Site::start);
+            cluster.awaitHealthy();
+        }
+        cluster.world.runFor(2 * World.SECOND);
+        Subscriber reader = subscribe(innocent);
+        cluster.world.runFor(2 * World.SECOND);
+
+        assertThat(reader.rejection()).isEmpty();
+        assertThat(reader.hasSource()).isTrue();
+    }
+
+    @Test
+    void unsignedListOfAClusterBeforeTheRaiseKeepsItsKeyOutAfterALoss() {
+        cluster = Disaster.atEarlierVersion(true);
+        revokeAKey();
+        assertThat(cluster.bucket.objects().get("revoked-0")).hasSize(Long.BYTES + Checksum.BYTES);
+        cluster.relay.kill();
+        loseAllButTheOldCopy();
+
         acceptLoss(cluster.sites);
 
         assertThatItIsOutForGood(subscribe(leaked));

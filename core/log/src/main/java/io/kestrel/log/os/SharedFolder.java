@@ -27,10 +27,16 @@ final class SharedFolder {
     private static final int OTHERS_WRITE = 0b000_000_010;
     private static final int PERMISSIONS = 0b111_111_111_111;
     private static final int ROOT = 0;
+    private static final int USUAL_OVERFLOW_ID = 65_534;
     private static final int MAX_GROUPS = 65_536;
     private static final LibcFunction GETEUID = LibcFunction.named("geteuid");
     private static final LibcFunction GETEGID = LibcFunction.named("getegid");
     private static final LibcFunction GETGROUPS = LibcFunction.named("getgroups");
+
+    /** In a user namespace, every ID that it does not map reads as one of these two, which therefore name nobody. */
+    private static final int UNMAPPED_USER = unmappedId("uid");
+
+    private static final int UNMAPPED_GROUP = unmappedId("gid");
 
     private record Sharing(int group, int mode) {}
 
@@ -108,15 +114,17 @@ final class SharedFolder {
         if (!isFolder() || (attribute("mode") & OTHERS_WRITE) != 0) {
             return false;
         }
-        return attribute("uid") == GETEUID.call(0)
-                || ((attribute("mode") & GROUP_READS) != 0 && isMemberOf(attribute("gid")));
+        return (attribute("uid") == GETEUID.call(0) && attribute("uid") != UNMAPPED_USER)
+                || ((attribute("mode") & GROUP_READS) != 0
+                        && attribute("gid") != UNMAPPED_GROUP
+                        && isMemberOf(attribute("gid")));
     }
 
     /** False also for a file that another user left while the group could still write to the folder. */
     boolean hasOwnersFile(Path file) {
         try {
             int user = (Integer) Files.getAttribute(file, "unix:uid", LinkOption.NOFOLLOW_LINKS);
-            return user == ROOT || user == GETEUID.call(0) || user == attribute("uid");
+            return user != UNMAPPED_USER && (user == ROOT || user == GETEUID.call(0) || user == attribute("uid"));
         } catch (NoSuchFileException | AccessDeniedException e) {
             return false;
         } catch (IOException e) {
@@ -168,6 +176,23 @@ final class SharedFolder {
 
     private int attribute(String name) throws IOException {
         return (Integer) Files.getAttribute(path, "unix:" + name, LinkOption.NOFOLLOW_LINKS);
+    }
+
+    /** -1, which no file has, if all IDs of that kind are mapped. */
+    private static int unmappedId(String kind) {
+        try {
+            if (Files.readString(Path.of("/proc/self/" + kind + "_map")).strip().endsWith(" 4294967295")) {
+                return -1;
+            }
+        } catch (IOException noUserNamespaces) {
+            return -1;
+        }
+        try {
+            return Integer.parseInt(Files.readAllLines(Path.of("/proc/sys/kernel/overflow" + kind))
+                    .getFirst());
+        } catch (IOException hidden) {
+            return USUAL_OVERFLOW_ID;
+        }
     }
 
     private static boolean isMemberOf(int group) {
