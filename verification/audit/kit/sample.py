@@ -353,7 +353,7 @@ def of_old_numbers() -> dict[str, Any]:
             "replay": result(0, messages(3, 1, 1)),
         },
         "bookmark after a rollback": result(1),
-        "capture before the raise": {"stream": 100, "captured": 1000, "payloads": 5},
+        "plain copy": {"payloads": 5},
         "capture after the raise": {"stream": 100, "captured": 1000, "payloads": 0},
     }
 

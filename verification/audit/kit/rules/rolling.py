@@ -89,17 +89,17 @@ def older_node_stops(record: Record) -> str:
 
 @rule(
     8,
-    "once the version is raised, a capture of all traffic has no message's bytes, although one from before has",
+    "once the version is raised, a capture of all traffic has no message's bytes, although a plain copy has",
     "previous-release",
     forged("capture after the raise", "payloads", 1),
     forged("capture after the raise", "captured", 0),
-    forged("capture before the raise", "payloads", 0),
+    forged("plain copy", "payloads", 0),
 )
 def eavesdropper_reads_nothing(record: Record) -> str:
-    before, after = record.one("capture before the raise"), record.one("capture after the raise")
-    demand(before["payloads"] > 0, "the search found no message even in the previous release's traffic")
+    plain, after = record.one("plain copy"), record.one("capture after the raise")
+    demand(plain["payloads"] > 0, "the search found no message even in a plain copy of the stream")
     demand(
         after["captured"] > 3 * after["stream"] > 0, f"the capture is too small to hold the stream's copies: {after}"
     )
     demand(after["payloads"] == 0, f"{after['payloads']:,} messages were in the clear")
-    return f"none in {after['captured']:,} bytes; {before['payloads']:,} in {before['captured']:,} before"
+    return f"none in {after['captured']:,} bytes; {plain['payloads']:,} in a plain copy"

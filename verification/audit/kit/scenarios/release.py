@@ -73,14 +73,14 @@ def previous_release(cluster: Cluster) -> None:
     cluster.load("--pin", 1, "--relay", relay_address, "--topics", 7, 0, clients=6)
     limited = Part([0], [103], limited=True)
     cluster.read_part("older", limited, "--key", limited_key, "--via=udp")
-    eavesdropper = Eavesdropper(cluster, "capture before the raise")
     sleep(2)
-    eavesdropper.stop()
+    plain = cluster.must(clients.run("sub", "--from=start", "--to-end"), "sub")["text"]
+    cluster.observe("plain copy", {"payloads": len(PAYLOAD.findall(plain.encode(errors="replace")))})
 
     jar.with_suffix(".next").symlink_to(new)
     jar.with_suffix(".next").replace(jar)  # Running clients keep the old release.
     cluster.read_part("key", limited._replace(events=True), "--key", limited_key, "--events", "--relay", relay_address)
-    topics = [0, *range(9, 200, 3)]  # That is more ranges than an older node can filter by.
+    topics = [0, *range(9, 200, 3)]
     cluster.read_part("set", Part(topics), "--topic", ",".join(map(str, topics)), "--via=udp")
     roll(cluster, lambda n: cluster.node(n, use_new), ("raise-version", "--yes", "--shut-out"))
     bring_back(cluster, [0], f"stop {use_old} start")

@@ -48,6 +48,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -399,7 +400,7 @@ class CClientIT {
     void homeMadeKeyReadsNothingThoughItsMakerAnswersAtANodesAddress() {
         try (ProcessCluster own = ProcessCluster.started(3)) {
             Path at = own.folder.resolve("c/relay");
-            startRelay(own, ProcessCluster.freePorts(2), at);
+            CRelay.start(own, ProcessCluster.freePorts(2), at);
             own.node(2).terminate().succeeds();
             Key root = Key.found(own.cluster.id(), new SecureRandom());
             Path rootFile = own.folder.resolve("home-made-root.key");
@@ -423,7 +424,7 @@ class CClientIT {
             Path at = own.folder.resolve("c/relay");
             Path relayKey = own.addKey("relay", "--role=relay");
             int port = ProcessCluster.freePorts(2);
-            Run revoked = startRelay(own, port, at);
+            Run revoked = CRelay.start(own, port, at);
             CDriver reader = subscriberAt(at, own.addKey("reader", "--role=subscribe"), PATIENT_MS)
                     .opened();
             own.publish(1, "before\n");

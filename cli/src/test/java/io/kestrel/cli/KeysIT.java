@@ -296,7 +296,8 @@ class KeysIT {
             again.publish(1, "after the revocation's record\n");
             again.kill(again.ids());
             again.ids().forEach(again::start);
-            again.pub("order\n", "--client=7", "--timeout=60s", "--key", key).failsWith(1, "revoked");
+            again.awaitHealthy();
+            again.pub("order\n", "--client=7", "--key", key).failsWith(1, "revoked");
         }
     }
 
