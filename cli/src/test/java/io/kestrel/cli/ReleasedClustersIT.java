@@ -56,7 +56,8 @@ class ReleasedClustersIT {
             List<Entry> stream = recordedStream(cluster);
             requireSoundAndUnchanged(cluster, head);
 
-            cluster.ids().forEach(cluster::start);
+            String[] flags = hasFormatTwo(archive) ? new String[] {"--moved"} : new String[0];
+            cluster.ids().forEach(id -> cluster.start(id, flags));
             cluster.awaitHealthy();
 
             assertThat(inBrief(cluster.replay("--key", folder.resolve("reader.key"))))
@@ -178,9 +179,12 @@ class ReleasedClustersIT {
                     JSON.readTree(cluster.folder.resolve("verified.json").toFile());
             cluster.loseEveryDisk();
             Path store = cluster.folder.resolve("cold");
-            BackupIT.restore(cluster, store, 0).failsWith(1, "may be forged", "--trust-unsigned");
+            String[] flags = hasFormatTwo(archive) ? new String[0] : new String[] {"--trust-unsigned"};
+            if (!hasFormatTwo(archive)) {
+                BackupIT.restore(cluster, store, 0).failsWith(1, "may be forged", "--trust-unsigned");
+            }
             List<Run> runs = cluster.ids().stream()
-                    .map(id -> BackupIT.restore(cluster, store, id, "--trust-unsigned"))
+                    .map(id -> BackupIT.restore(cluster, store, id, flags))
                     .toList();
             runs.forEach(Run::succeeds);
             BackupIT.acceptLoss(cluster);
@@ -191,6 +195,11 @@ class ReleasedClustersIT {
                             .subList(0, restored.get("messages").asInt())));
             verify(cluster, "--head", verified.get("head").asText());
         });
+    }
+
+    /** Such a release signs its store, and its folders show that they have been unpacked elsewhere. */
+    private static boolean hasFormatTwo(Path archive) {
+        return archive.getFileName().toString().startsWith("2acda214");
     }
 
     private static List<Entry> recordedStream(ProcessCluster cluster) throws IOException {
