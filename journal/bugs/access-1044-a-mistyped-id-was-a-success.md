@@ -7,7 +7,7 @@
 **Cause.** The nodes keep no list of keys, so they take any ID. The tool consulted `issued-keys` only during a change of the nodes' key.
 
 **Fix.** Both still make the change, as the key may come from another folder. They then exit 1 if the register has issued keys, but none with that serial number. A line that a revocation has added does not count, so a second try fails too.
-A key that is named by its file is a success if the nodes' key shows that file to be genuine. With no register, as on another host, nothing can tell.
+Removing a cap that existed is a success whatever the ID. A key that is named by its file is a success if the nodes' key shows that file to be genuine. With no register, as on another host, nothing can tell.
 
 **Tests.** `KeysIT.mistypedIdIsRevoked...` and `keyFromAnotherFolder...`.
 

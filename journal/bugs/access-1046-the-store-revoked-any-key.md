@@ -16,7 +16,9 @@ A log that holds the raise holds every earlier revocation, so nothing is lost by
 | Read the lists only at an accepted loss | A forged list would wait for that loss. |
 | **Sign from version 10** | Chosen. Below it a node keeps what its unsigned list has, without believing it. Otherwise a wiped node would overwrite the only record before its peer accepts the loss. |
 
-**What is left.** A loss that is accepted below version 10 still believes an unsigned list, as an earlier release's must keep its keys out. `kestrel restore` copies the IDs of every list to `revoked-keys` without checking a signature. It now prints them, for the operator to check.
+**What is left** is access-1201, with a test that is expected to fail. A loss that is accepted below version 10 still believes an unsigned list, as an earlier release's must keep its keys out.
+So does one that is accepted on an empty disk. We expected the log from the store to show the version by then, and it did not, even uncommitted. By reading, the node announces those keys to its peers before it imports that log.
+`kestrel restore` copies the IDs of every list to `revoked-keys` without checking a signature. It now prints them, for the operator to check.
 
 **Tests.** `RevocationAfterLossTest.listInTheStoreThatTheNodesHaveNotSigned...` and `unsignedListOfAClusterBeforeTheRaise...`.
 

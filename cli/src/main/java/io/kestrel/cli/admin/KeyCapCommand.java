@@ -66,6 +66,7 @@ final class KeyCapCommand implements Runnable {
         long keyId = named.id();
         Operator operator = client.operator();
         AdminClient.Report ruling = commit(operator, AdminChange.nothing(keyId), timeout);
+        boolean liftsACap = removes && ruling.sharedCap() != 0;
         long newestId = ruling.newestRoot() | Key.serialOf(keyId);
         if (bytesPerSecond != null || removes) {
             for (long id : idsToChange(keyId, newestId)) {
@@ -74,7 +75,9 @@ final class KeyCapCommand implements Runnable {
         }
         long cap = capInForce(ruling);
         String text = "Key " + describe(keyId, cap, ruling);
-        named.requireIssued(client, text);
+        if (!liftsACap) {
+            named.requireIssued(client, text);
+        }
         if (cap == 0 && newestId != keyId) {
             // A retired ID shares nothing, but whoever names it means the key.
             AdminClient.Report renewal = commit(operator, AdminChange.nothing(newestId), timeout);

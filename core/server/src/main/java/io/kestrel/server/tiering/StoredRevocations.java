@@ -44,6 +44,9 @@ public final class StoredRevocations {
     private final NodeContext node;
     private final StartMode mode;
     private final LoggedVersion version;
+    /** A log that has just been restored does not know yet how much of it is committed. */
+    private final boolean heldRaiseAtStart;
+
     private final Store store;
     private final StoreGuard guard;
     private final RevokedKeys revoked;
@@ -64,6 +67,7 @@ public final class StoredRevocations {
         this.node = node;
         this.mode = storage.mode;
         this.version = storage.replicatedState.version();
+        this.heldRaiseAtStart = version.latest() != null && version.latest() >= ClusterVersion.RELEASE_0_4;
         this.store = store;
         this.guard = storage.guard;
         this.revoked = storage.replicatedState.revokedKeys();
@@ -147,7 +151,7 @@ public final class StoredRevocations {
                 .filter(keyId -> !revoked.containsForGood(keyId))
                 .mapToObj(HexFormat.of()::toHexDigits)
                 .toList();
-        if (isSigned || (mode.acceptsLoss() && (!isRaised() || mode.has(StartMode.Flag.TRUSTS_UNSIGNED)))) {
+        if (isSigned || (mode.acceptsLoss() && (!(heldRaiseAtStart || isRaised()) || mode.has(StartMode.Flag.TRUSTS_UNSIGNED)))) {
             revoked.remember(list.keyIds);
             if (!news.isEmpty()) {
                 LOG.info(
