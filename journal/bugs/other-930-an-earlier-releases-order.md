@@ -42,3 +42,7 @@ messages before it had compared its log with a peer's. A second later it withhel
 **Tests.** `LoggedExpiryTest.upgradedLeaderThatMissed...` was the expected failure. Its first form passed, since a reader from the start found the node that had the order, so it asks every node.
 `earlierReleasesOrderThatIsInNoLog...` and `whatWasWithheld...` add a cold tier, restarts, new disks and both remedies; all failed before the fix. With a cold tier, even the node that had the order had served the store's copy.
 `ExpiryUpgradeIT` has the case beside real nodes of 0.2.0.
+
+**The window, closed in 0.4.0.** An independent check showed it on real processes, beside two healthy peers, and saw that a wait for a *majority* was not the only choice. Below version 9 a node now withholds every replay
+until it has compared itself with each voter that has greeted it (`FirstComparisons`). A voter that never proves its claim, as a fork's does not, is awaited for 2 s, and a silent one for the first second, so reading without a majority still works.
+The test that was expected to fail is now an ordinary one. With every witness down, no program can tell. `ExpiryUpgradeIT` now upgrades such folders together, as 0.2.0 no longer runs beside this release.

@@ -151,7 +151,22 @@ class LoggedExpiryTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("other-930")
+    void nodeThatMissedAnEarlierReleasesOrderServesNothingOfItToReadersThatWaitForItsReturn() {
+        publishIn(Disaster.atEarlierVersion(false));
+        ExpiryOrder order = operator.orderBefore(CUT);
+        site(2).kill();
+        List.of(site(0), site(1)).forEach(site -> operator.leaveFile(site, ExpiryOrder.TYPE, order));
+        List<Disaster.Reader> readers = Stream.of(From.START, From.position(0))
+                .map(from -> cluster.new Reader(cluster.outside, from, List.of(cluster.cluster.feedAddress(2))))
+                .toList();
+
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(readers).map(reader -> reader.delivered.headMap(CUT).size()).containsOnly(0);
+    }
+
+    @Test
     void newStandbyWithholdsTheColdTiersCopyFromReadersThatWaitForIt() {
         leaveOrderWithOneFollower(true);
 

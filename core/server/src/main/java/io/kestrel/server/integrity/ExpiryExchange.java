@@ -128,6 +128,9 @@ public final class ExpiryExchange {
                 orders.withhold(new ExpiryOrder(orders.streamId(), heard.history(), withheldEnd), heard.node());
             }
         }
+        if (heard.expiry().withheldEnd() <= Math.max(orders.withheldEnd(), orders.end())) {
+            orders.comparisons.onCompared(heard.slot());
+        }
         if (heard.leads()) {
             long streamId = heard.expiryOrder().streamId();
             orders.onLeadersStream(streamId);

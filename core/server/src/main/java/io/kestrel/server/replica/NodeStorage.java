@@ -109,7 +109,7 @@ public final class NodeStorage implements AutoCloseable {
             this.cold = open();
             this.members = new MemberTracker(node, this);
             MembersFile.save(node, files, members.committed());
-            this.expiryOrders = new ExpiryOrders(replicatedState, segments, this::history);
+            this.expiryOrders = new ExpiryOrders(node, replicatedState, segments, this::history);
 
         } catch (RuntimeException e) {
             close();

@@ -7,6 +7,7 @@ import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.History;
 import io.kestrel.log.StreamId;
+import io.kestrel.server.runtime.NodeContext;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,8 @@ public final class ExpiryOrders {
     /** An order takes a file that was set aside only if that has the right seal. */
     public final AskedSeals seals = new AskedSeals();
 
+    public final FirstComparisons comparisons;
+
     private final ReplicatedState state;
     private final Supplier<History> history;
 
@@ -38,7 +41,8 @@ public final class ExpiryOrders {
     /** Stands in for this node's own while it copies the log afresh, and may need room for the first byte. */
     private volatile long leadersStreamId = StreamId.UNKNOWN;
 
-    public ExpiryOrders(ReplicatedState state, Segments segments, Supplier<History> history) {
+    public ExpiryOrders(NodeContext node, ReplicatedState state, Segments segments, Supplier<History> history) {
+        this.comparisons = new FirstComparisons(node);
         this.state = state;
         this.history = history;
 
@@ -78,6 +82,9 @@ public final class ExpiryOrders {
 
     /** Nothing before this offset is served from the archive. Once the log has the order, what a lock keeps is served as under any other. */
     public long unservedEnd() {
+        if (state.version().inForce() < ExpiryProposer.ORDERS_VERSION && comparisons.areAwaited()) {
+            return Long.MAX_VALUE;
+        }
         return withheldEnd() > logged().orderedEnd() ? withheldEnd() : 0;
     }
 

@@ -151,7 +151,9 @@ public final class StoredRevocations {
                 .filter(keyId -> !revoked.containsForGood(keyId))
                 .mapToObj(HexFormat.of()::toHexDigits)
                 .toList();
-        if (isSigned || (mode.acceptsLoss() && (!(heldRaiseAtStart || isRaised()) || mode.has(StartMode.Flag.TRUSTS_UNSIGNED)))) {
+        if (isSigned
+                || (mode.acceptsLoss()
+                        && (!(heldRaiseAtStart || isRaised()) || mode.has(StartMode.Flag.TRUSTS_UNSIGNED)))) {
             revoked.remember(list.keyIds);
             if (!news.isEmpty()) {
                 LOG.info(
