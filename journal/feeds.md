@@ -21,6 +21,6 @@ A login for "the next to come" must be told its number at once. `Kestrel.holder`
 | Wait for the next live message | A quiet feed never answers. It is kept as a shortcut, as it answers at once on a busy one. |
 | Read the feed from its start | Takes as long as the archive is. |
 | Have the nodes answer a seek past the end with the last number | One round trip, and the best for users, but a new field and more code in the nodes, which this work was not to have. |
-| Search with `From.seq` (chosen) | Steps of 64 times, then a bisection. The core gained only a type for the exception that says "not yet". |
+| Search with `From.seq` (chosen, and since [hang-1077](bugs/hang-1077-a-quiet-feed-needed-the-cold-store.md) used only with nodes of 0.3.0) | Steps of 64 times, then a bisection. The core gained only a type for the exception that says "not yet". |
 
 On an overloaded host, with a quiet feed of 3M messages, a login took 19 to 48 ms at a kept number, 0.3 s at the next to come, and 0.9 to 1.5 s with the search. A replay to a Python script ran at 1.08M messages a second.

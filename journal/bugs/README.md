@@ -623,3 +623,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-1046: whoever could write one object in the cold store revoked any key](access-1046-the-store-revoked-any-key.md)
 - [access-1047: in a user namespace, the C library passed its key to a stranger's socket](access-1047-an-unmapped-id-passed-for-ones-own.md)
 - [other-1097: `key rotate finish` overlooked a paused gateway, and locked it out](other-1097-finish-overlooked-a-paused-gateway.md)
+- [wrong-1018: a slow reader that logged in for a feed's next message was never told](wrong-1018-a-slow-feed-reader-was-never-told.md)
+- [hang-1076: a MoldUDP64 receiver that did not hear the line was never answered](hang-1076-a-mold-request-was-never-answered.md)
+- [hang-1077: nobody could start at a quiet feed's end while the cold store was down](hang-1077-a-quiet-feed-needed-the-cold-store.md)

@@ -173,6 +173,7 @@
     <field name="result" id="5" type="int32"/>
     <field name="expiredMessages" id="6" type="int64" description="For an expired number, how many messages precede the position; otherwise 0"/>
     <field name="hasPassedTime" id="7" type="int8" description="1 if a time was found before the end of the stream"/>
+    <field name="nextSeq" id="8" type="int64" sinceVersion="10" description="For a client's number that is ahead, that client's next number; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Demand" id="22" description="Followed by the gaps">
     <field name="session" id="1" type="int64"/>

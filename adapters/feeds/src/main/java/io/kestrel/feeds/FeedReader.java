@@ -39,6 +39,10 @@ public final class FeedReader implements AutoCloseable {
     private final Subscriber subscriber;
     private final Feed feed;
     private final long first;
+    /** The first number that came after the opening. From there on, the reader is owed a notice before any stale message. */
+    private final long firstLive;
+
+    private final long behindAfterNs;
     private final int trailerBytes;
     private final int maxMessageBytes;
     private final long history;
@@ -54,7 +58,10 @@ public final class FeedReader implements AutoCloseable {
     private boolean isToldBehind;
     private SessionEndedException end;
 
-    FeedReader(LocatedSubscriber located, Feed feed, long first, int maxMessageBytes) {
+    FeedReader(
+            LocatedSubscriber located, Feed feed, long first, long firstLive, long behindAfterNs, int maxMessageBytes) {
+        this.firstLive = firstLive;
+        this.behindAfterNs = behindAfterNs;
         this.located = located;
         this.subscriber = located.subscriber;
         this.feed = feed;
@@ -100,6 +107,9 @@ public final class FeedReader implements AutoCloseable {
         handler = to;
         try {
             int work = end == null ? subscriber.poll(checker) : 0;
+            if (isStale && subscriber.isLive()) {
+                checker.onCaughtUp(subscriber.position());
+            }
             if (isOfOwnHistory() && work == 0) {
                 located.requireKey();
                 if (lacksSource && subscriber.lagBytes() == 0 && !subscriber.lacksSource()) {
@@ -171,6 +181,11 @@ public final class FeedReader implements AutoCloseable {
             lastTimeNs = message.timeNs();
             if (end != null || (startsBatch && !isOfOwnHistory()) || (message.seq() < first && next == first)) {
                 return;
+            }
+            // A subscriber that starts at a number judges ages only once it has been level, which a slow reader never
+            // is.
+            if (!subscriber.isLive() && !isStale && next >= firstLive && subscriber.entryAgeNs() > behindAfterNs) {
+                onFellBehind(message.position());
             }
             int length = message.length() - trailerBytes;
             if (message.seq() != next) {

@@ -13,6 +13,7 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.agrona.collections.MutableLong;
 
 /**
@@ -50,27 +51,24 @@ public final class FeedSource {
         session = Optional.of(name);
     }
 
-    /** Starts at a message that is kept, or at the next to come. */
+    /** Starts at a message that is kept, as a replay, or live at the next to come. */
     public FeedReader openAt(long number) {
-        try {
-            return reader(find(number).orElseGet(() -> awaitAtEnd(number)), number);
-        } catch (ExpiredException e) {
-            throw expired(feed, number, e);
-        }
+        return openAt(number, Long.MAX_VALUE);
     }
 
-    /** Starts after every message that was acknowledged before this call. */
+    /** Starts live, after every message that was acknowledged before this call. */
     public FeedReader openAtNext() {
-        return openAt(lastNumber() + 1);
+        long next = lastNumber() + 1;
+        return openAt(next, next);
     }
 
-    /** Starts at the newest message, or after it if it has expired. */
+    /** Starts at the newest message, or after it if it has expired, and is live from the next. */
     public FeedReader openAtNewest() {
         long last = lastNumber();
         try {
-            return last == 0 ? openAt(1) : reader(locate(From.seq(feed.client(), last)), last);
+            return last == 0 ? openAt(1, 1) : reader(locate(From.seq(feed.client(), last)), last, last + 1);
         } catch (ExpiredException _) {
-            return openAt(last + 1);
+            return openAt(last + 1, last + 1);
         }
     }
 
@@ -81,12 +79,22 @@ public final class FeedSource {
                 cause);
     }
 
+    private FeedReader openAt(long number, long firstLive) {
+        try {
+            return find(number)
+                    .map(found -> reader(found, number, firstLive))
+                    .orElseGet(() -> reader(awaitAtEnd(number), number, number));
+        } catch (ExpiredException e) {
+            throw expired(feed, number, e);
+        }
+    }
+
     /** The message may have come before the live subscriber's start, so it is looked for once more. */
     private LocatedSubscriber awaitAtEnd(long number) {
         LocatedSubscriber live = locate(From.LIVE);
         try {
             Optional<LocatedSubscriber> found = find(number);
-            if (found.isEmpty() && number > 1 && !isUsed(number - 1)) {
+            if (found.isEmpty() && number > 1 && !isUsedByNow(number - 1)) {
                 throw new KestrelException("Message " + number + " of client " + feed.client()
                         + " is past the end of its feed; start at or before the next to come.");
             }
@@ -98,11 +106,30 @@ public final class FeedSource {
         }
     }
 
+    private long lastNumber() {
+        return askForLastNumber().orElseGet(this::searchForLastNumber);
+    }
+
+    private boolean isUsedByNow(long number) {
+        OptionalLong last = askForLastNumber();
+        return last.isPresent() ? number <= last.getAsLong() : isUsed(number);
+    }
+
+    /** A node answers a search beyond any feed's end with the last number, and reads only the newest segment for that. */
+    private OptionalLong askForLastNumber() {
+        try {
+            locate(From.seq(feed.client(), Long.MAX_VALUE)).close();
+            return OptionalLong.empty();
+        } catch (NotYetSequencedException e) {
+            return e.lastSeq();
+        }
+    }
+
     /**
-     * A key that only reads cannot ask for a client's last number, so this is an exponential search and a bisection over whether numbers
+     * For nodes of 0.3.0, which do not tell the last number. This is an exponential search and a bisection over whether numbers
      * are used. A live message gives the answer at once, so only a quiet feed is searched to the end. See journal/feeds.md.
      */
-    private long lastNumber() {
+    private long searchForLastNumber() {
         try (LocatedSubscriber live = locate(From.LIVE)) {
             MutableLong firstLive = new MutableLong();
             Subscriber.Handler noter = message -> firstLive.set(firstLive.get() == 0 ? message.seq() : firstLive.get());
@@ -161,7 +188,8 @@ public final class FeedSource {
         return located;
     }
 
-    private FeedReader reader(LocatedSubscriber located, long first) {
-        return new FeedReader(located, feed, first, maxMessageBytes);
+    private FeedReader reader(LocatedSubscriber located, long first, long firstLive) {
+        return new FeedReader(
+                located, feed, first, firstLive, cluster.settings().behindAfterNs(), maxMessageBytes);
     }
 }

@@ -69,6 +69,7 @@ final class Line implements FeedReader.Handler {
         if (number >= start && number < ring.endNumber() && !hasEnded) {
             Packet.putHeader(heartbeat, 0, ring.session(), number, Packet.END_OF_SESSION);
             socket.send(destination, heartbeat, 0, Packet.HEADER_BYTES);
+            socket.flush();
             goOnAfter(number, why);
         }
     }

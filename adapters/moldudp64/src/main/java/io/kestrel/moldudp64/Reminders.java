@@ -34,6 +34,7 @@ final class Reminders {
         long first;
         long end;
         boolean isAnswered;
+        boolean isRepeated;
         int timeouts;
         long waitNs;
         long dueNs;
@@ -73,6 +74,7 @@ final class Reminders {
             receivers.put(from, progress);
         }
         progress.sessionStart = sessionStart;
+        progress.isRepeated = first == progress.first;
         if (first > progress.first) {
             // A receiver that asks for a separate gap may still lack the earlier one.
             progress.echoes = progress.isAnswered && first <= progress.end ? progress.timeouts : 0;
@@ -86,6 +88,12 @@ final class Reminders {
             return false;
         }
         return true;
+    }
+
+    /** Whether the request that has just been admitted repeats that receiver's highest. Nassau's client asks for lower numbers at each old packet, so answers to those would multiply. */
+    boolean asksAgain(long from) {
+        Progress progress = receivers.get(from);
+        return progress != null && progress.isRepeated;
     }
 
     /** Nassau's client asks again at once after an End of Session in its gap, which must not become an endless exchange. */
@@ -107,7 +115,7 @@ final class Reminders {
         }
     }
 
-    /** The timer of a request that has no answer yet sends nothing, and only limits how long its receiver is remembered. */
+    /** The timer of a request that has no answer yet sends nothing, and only limits how long its receiver is remembered. That is 2.7 s, one wait beyond the last reminder. */
     void poll(long nowNs, Sender sender) {
         if (receivers.isEmpty() || nowNs - scannedNs < SCAN_NS) {
             return;
@@ -118,14 +126,16 @@ final class Reminders {
             if (nowNs - progress.dueNs < 0) {
                 continue;
             }
+            if (progress.timeouts == MAX_REMINDERS) {
+                all.remove();
+                continue;
+            }
             if (progress.isAnswered && !sender.remind(progress.address, progress.sessionStart, progress.first)) {
                 return;
             }
             progress.waitNs *= BACKOFF;
             progress.dueNs = nowNs + progress.waitNs;
-            if (++progress.timeouts == MAX_REMINDERS) {
-                all.remove();
-            }
+            progress.timeouts++;
         }
     }
 }

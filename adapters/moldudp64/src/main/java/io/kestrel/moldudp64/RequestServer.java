@@ -10,6 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Answers re-requests, on the line's thread. The first request for a recent packet rewinds the line, as in Go-Back-N, since a stock receiver
  * drops what follows a gap and could not fetch that as fast as it comes. The next two get one packet by unicast, and the rest are suppressed.
+ * A receiver may not hear this line at all, so one that asks again is always answered by unicast.
  * What is too old to rewind, or over that budget, goes by unicast. {@link Reminders} cover the loss of an answer. See journal/moldudp64.md.
  */
 final class RequestServer implements Socket.Listener {
@@ -116,15 +117,22 @@ final class RequestServer implements Socket.Listener {
             reply(from, sessionStart, ring, first, wanted);
         } else if (isHeldOff(packet)) {
             int slot = ring.indexOf(packet);
-            if (resends[slot] < MAX_RESENDS) {
-                resends[slot]++;
+            if (resends[slot] < MAX_RESENDS || reminders.asksAgain(from)) {
+                resends[slot] = Math.min(MAX_RESENDS, resends[slot] + 1);
                 reply(from, sessionStart, ring, first, wanted);
             } else {
                 counts.add(MoldCounter.REQUESTS_SUPPRESSED, 1);
             }
         } else if (behind <= MAX_REWIND_PACKETS && rewinds.has(behind)) {
+            // A receiver is remembered only for seconds, so any request for a packet that has been rewound may be a
+            // repeat.
+            boolean mayAskAgain = wasRewound(packet);
             rewind(packet);
-            reminders.onAnswer(from, first, nowNs);
+            if (mayAskAgain) {
+                reply(from, sessionStart, ring, first, wanted);
+            } else {
+                reminders.onAnswer(from, first, nowNs);
+            }
         } else {
             reply(from, sessionStart, ring, first, wanted);
         }
@@ -143,8 +151,12 @@ final class RequestServer implements Socket.Listener {
     }
 
     private boolean isHeldOff(long packet) {
+        return wasRewound(packet) && nowNs - heldUntilNs[ring.indexOf(packet)] < 0;
+    }
+
+    private boolean wasRewound(long packet) {
         int slot = ring.indexOf(packet);
-        return resends[slot] > 0 && rewoundPackets[slot] == packet && nowNs - heldUntilNs[slot] < 0;
+        return resends[slot] > 0 && rewoundPackets[slot] == packet;
     }
 
     /** A reply has the name that was asked for, as a receiver may still be in a session that the line has left. */

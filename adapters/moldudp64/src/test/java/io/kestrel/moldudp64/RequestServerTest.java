@@ -43,7 +43,7 @@ class RequestServerTest {
     @Test
     void receiverThatLostEveryResendIsServedAfterTheHoldOff() {
         rig.sendPackets(1);
-        IntStream.range(0, 4).forEach(_ -> rig.ask(RECEIVER, 1, 1));
+        IntStream.range(0, 4).forEach(other -> rig.ask(RECEIVER + other, 1, 1));
         rig.cycle();
         rig.sent.clear();
 
@@ -51,13 +51,32 @@ class RequestServerTest {
         rig.ask(RECEIVER, 1, 1);
         rig.cycle();
 
-        assertThat(rig.data()).containsExactly(new Sent(GROUP, 1, 1));
+        assertThat(rig.data()).containsExactly(new Sent(GROUP, 1, 1), new Sent(RECEIVER, 1, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1000, 60_000})
+    void receiverThatDoesNotHearTheLineIsAnsweredWhenItAsksAgain(int gapMs) {
+        rig.sendPackets(5);
+        for (int round = 0; round < 2; round++) {
+            // While a crowd keeps asking, every request falls into some rewind's hold-off.
+            for (int other = 1; other <= (gapMs <= 1000 ? 3 : 0); other++) {
+                rig.ask(RECEIVER + 10L * round + other, 3, 1);
+            }
+            rig.ask(RECEIVER, 3, 1);
+            for (int ms = 0; ms < gapMs; ms++) {
+                rig.cycle();
+                rig.nowNs += MS;
+            }
+        }
+
+        assertThat(rig.data()).containsOnlyOnce(new Sent(RECEIVER, 3, 1));
     }
 
     @Test
     void holdOffDoesNotPassToTheNextPacketInItsSlot() {
         rig.sendPackets(1);
-        IntStream.range(0, 4).forEach(_ -> rig.ask(RECEIVER, 1, 1));
+        IntStream.range(0, 4).forEach(other -> rig.ask(RECEIVER + other, 1, 1));
         rig.cycle();
         rig.sendPackets(LineRig.SLOTS);
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.subscribe.NotYetSequencedException;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
@@ -16,6 +17,7 @@ import io.kestrel.transport.wire.FoundDecoder;
 import io.kestrel.transport.wire.SeekEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,21 @@ class StartAtSeqTest {
         assertThatThrownBy(() -> firstPosition(rig.key(Grant.Role.SUBSCRIBE, 0), From.seq(client, MESSAGES + 1)))
                 .isInstanceOf(KestrelException.class)
                 .hasMessageContaining("no message 201 of client " + client);
+    }
+
+    @Test
+    void numberThatIsAheadIsAnsweredWithTheClientsLastWhereverThatLies() {
+        Key key = rig.key(Grant.Role.SUBSCRIBE, 0);
+        for (int round = 0; round < 40; round++) {
+            one.publish(1 + round % 3);
+            Map.of(1, (long) one.positions.size(), 2, (long) MESSAGES, 3, 0L).entrySet().stream()
+                    .sorted(Map.Entry.comparingByKey())
+                    .forEach(last -> assertThatThrownBy(
+                                    () -> firstPosition(key, From.seq(last.getKey(), Long.MAX_VALUE)))
+                            .isInstanceOfSatisfying(
+                                    NotYetSequencedException.class,
+                                    e -> assertThat(e.lastSeq()).hasValue(last.getValue())));
+        }
     }
 
     @Test
@@ -98,9 +115,11 @@ class StartAtSeqTest {
         Subscriber subscriber =
                 new Subscriber(program.host(), network, rig.cluster, key, from, Subscriber.Options.DEFAULTS);
         List<Long> positions = new ArrayList<>();
-        rig.await(
-                "a message comes",
-                () -> subscriber.poll(message -> positions.add(message.position())) >= 0 && !positions.isEmpty());
+        try (subscriber) {
+            rig.await(
+                    "a message comes",
+                    () -> subscriber.poll(message -> positions.add(message.position())) >= 0 && !positions.isEmpty());
+        }
         return positions.getFirst();
     }
 }

@@ -75,7 +75,12 @@ final class SeekRequest {
                 || (result == Place.Result.EXPIRED && from.kind() == From.Kind.POSITION);
         if (isOfOwnStream && !othersMayKnow) {
             end(new Place(
-                    result, found.batch(), found.position(), found.expiredMessages(), found.hasPassedTime() == 1));
+                    result,
+                    found.batch(),
+                    found.position(),
+                    found.expiredMessages(),
+                    found.hasPassedTime() == 1,
+                    Math.max(0, found.nextSeq())));
         }
         return result;
     }

@@ -126,8 +126,10 @@ public final class StartLocator implements AutoCloseable {
         statusClient.confirmedLeader().ifPresent(leader -> confirmedEnd = Math.min(confirmedEnd, leader.commit()));
         if (confirmedEnd <= history.positionOf(place.position())) {
             if (from.kind() == From.Kind.SEQ) {
-                throw new NotYetSequencedException("The stream has no message " + from.value() + " of client "
-                        + from.client() + " so far; `kestrel clients` shows each client's last number.");
+                throw new NotYetSequencedException(
+                        "The stream has no message " + from.value() + " of client " + from.client()
+                                + " so far; `kestrel clients` shows each client's last number.",
+                        place.nextSeq());
             }
             throw absent(
                     from.kind() == From.Kind.NUMBER

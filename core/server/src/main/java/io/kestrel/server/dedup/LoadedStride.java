@@ -82,6 +82,18 @@ final class LoadedStride {
         }
     }
 
+    /** The client's last number here, or 0. It is for the newest stride, which the index does not have yet. */
+    long lastSeqOf(int client) {
+        long last = 0;
+        Batch batch = new Batch();
+        for (int offset = 0; offset < bytes; offset += batch.length()) {
+            for (batch.wrap(buffer, offset); batch.skipToMessage(); ) {
+                last = batch.client() == client ? batch.seq() : last;
+            }
+        }
+        return last;
+    }
+
     /** After {@link #hashMessages}: lets {@link #copyShared} find them. */
     void share() {
         stamp = (long) generation << Integer.SIZE | (++timesShared & Integer.MAX_VALUE);

@@ -114,7 +114,7 @@ public final class LookupWorker extends AbstractWorker {
                 case FOUND -> onPosition.accept(search.found.position);
                 // The search for a position knows whether what precedes the archive has expired.
                 case TOO_OLD -> onPosition.accept(search.lack.oldest() - 1);
-                case AHEAD -> onFailure.accept(Place.failure(Place.Result.AHEAD, search.commit));
+                case AHEAD -> onFailure.accept(Place.beyondSeqs(search.commit, search.lastSeen + 1));
                 case MISSING -> onFailure.accept(Place.failure(Place.Result.MISSING, 0));
                 case FAILED -> onFailure.accept(Place.failure(Place.Result.UNAVAILABLE, 0));
             }

@@ -85,6 +85,8 @@ final class NumberSearch {
     long wanted;
     /** How far the log was committed when the search began. */
     long commit;
+    /** The highest lower number that the search has passed. If the number is ahead, this is the client's last. */
+    long lastSeen;
     /** The worker runs it as soon as there is a result. It is set before the search is submitted. */
     Runnable onResult = () -> {};
 
@@ -131,7 +133,7 @@ final class NumberSearch {
         for (long segment = newest;
                 segment >= wanted && index.hasSegment(segment);
                 segment -= geometry.segmentBytes()) {
-            if (index.lastSeqBefore(segment, client) < seq) {
+            if (isBelow(index.lastSeqBefore(segment, client))) {
                 low = segment;
                 bisect();
                 return;
@@ -200,7 +202,7 @@ final class NumberSearch {
         if (!index.hasSegment(wanted) && loaded() == null) {
             return false;
         }
-        if (index.lastSeqBefore(wanted, client) < seq) {
+        if (isBelow(index.lastSeqBefore(wanted, client))) {
             low = wanted;
             bisect();
             return true;
@@ -247,7 +249,7 @@ final class NumberSearch {
         if (!index.hasSegment(wanted) && loaded() == null) {
             return false;
         }
-        if (index.lastSeqBefore(wanted, client) < seq) {
+        if (isBelow(index.lastSeqBefore(wanted, client))) {
             low = wanted;
         } else {
             high = wanted - geometry.segmentBytes();
@@ -268,7 +270,7 @@ final class NumberSearch {
         if (isWhole && !index.hasStride(wanted) && loaded() == null) {
             return false;
         }
-        if (isWhole && index.lastSeqIn(wanted, client) < seq) {
+        if (isWhole && isBelow(index.lastSeqIn(wanted, client))) {
             int named = index.authorAfter(wanted, client);
             author = named == NumberIndex.UNSAID ? author : named;
             wanted += geometry.strideBytes();
@@ -288,9 +290,15 @@ final class NumberSearch {
         } else if (isWhole) {
             return distrustIndex();
         } else {
+            lastSeen = Math.max(lastSeen, stride.lastSeqOf(client));
             end(Result.AHEAD);
         }
         return true;
+    }
+
+    private boolean isBelow(long lastSeq) {
+        lastSeen = lastSeq < seq ? Math.max(lastSeen, lastSeq) : lastSeen;
+        return lastSeq < seq;
     }
 
     private boolean readAhead() {

@@ -139,7 +139,8 @@ final class SeekService {
                 .request(request)
                 .result(place.result().ordinal())
                 .expiredMessages(place.expiredMessages())
-                .hasPassedTime(Wire.flag(place.hasPassedTime()));
+                .hasPassedTime(Wire.flag(place.hasPassedTime()))
+                .nextSeq(place.nextSeq());
         subscriberSession.session.send(feed.wire, feed.socket);
     }
 }
