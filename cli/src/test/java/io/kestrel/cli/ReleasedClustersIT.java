@@ -56,8 +56,14 @@ class ReleasedClustersIT {
             List<Entry> stream = recordedStream(cluster);
             requireSoundAndUnchanged(cluster, head);
 
-            String[] flags = hasFormatTwo(archive) ? new String[] {"--moved"} : new String[0];
-            cluster.ids().forEach(id -> cluster.start(id, flags));
+            cluster.ids().forEach(cluster::start);
+            if (hasFormatTwo(archive)) {
+                for (int id : cluster.ids()) {
+                    Run.until("it runs", () -> cluster.node(id).stdout().contains("runs at"));
+                }
+                cluster.kill(cluster.ids());
+                cluster.ids().forEach(id -> cluster.start(id, "--moved"));
+            }
             cluster.awaitHealthy();
 
             assertThat(inBrief(cluster.replay("--key", folder.resolve("reader.key"))))
@@ -73,9 +79,11 @@ class ReleasedClustersIT {
             cluster.pub("order\n", "--client=8", "--timeout=3s", "--key", folder.resolve("revoked.key"))
                     .failsWith(1, "revoked");
             verify(cluster, "--head", head);
-            assertThat(cluster.metric("kestrel_cold_store_awaits_claim"))
-                    .as("an upgrade needs no hand-over")
-                    .isZero();
+            // After its loss, a release of format 2 was itself waiting for `claim-store`.
+            boolean awaitedClaim = hasFormatTwo(archive) && archive.toString().endsWith("loss.zip");
+            assertThat(cluster.metric("kestrel_cold_store_awaits_claim") > 0)
+                    .as("an upgrade neither needs nor makes a hand-over")
+                    .isEqualTo(awaitedClaim);
             cluster.kill(cluster.ids());
             requireSoundAndUnchanged(cluster, head);
         });
