@@ -38,7 +38,9 @@ final class CoalescingDelay {
     /** A longer gap would save few more wake-ups, and the pipe to the sequencer might fill meanwhile. */
     private static final long MAX_HAND_OFF_GAP_NS = TimeUnit.MICROSECONDS.toNanos(300);
 
-    private static final double SATURATED_LOAD = 0.92;
+    /** A lane is overworked while it has less than this part of the spare time that the controller aims at. */
+    private static final double SATURATED_SPARE = 0.6;
+
     private static final long SATURATED_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Counters counters;
@@ -73,7 +75,7 @@ final class CoalescingDelay {
         return gapNs == 0 ? nowNs : (nowNs + gapNs) & -gapNs;
     }
 
-    /** Whether the lane has been nearly always busy for a while, so that it holds messages back, by its pace or by its queue. */
+    /** Whether the lane has been nearly always busy for a while, and no pace has relieved it. */
     boolean isSaturated() {
         return overworkedNs >= SATURATED_NS;
     }
@@ -95,7 +97,8 @@ final class CoalescingDelay {
             return;
         }
         double load = (double) busyNs / elapsedNs;
-        overworkedNs = Math.clamp(overworkedNs + (load > SATURATED_LOAD ? elapsedNs : -elapsedNs), 0, 2 * SATURATED_NS);
+        boolean isOverworked = 1 - load < SATURATED_SPARE * spare();
+        overworkedNs = Math.clamp(overworkedNs + (isOverworked ? elapsedNs : -elapsedNs), 0, 2 * SATURATED_NS);
         micros = Math.clamp(nextMicros(load, elapsedNs), 0, MAX_US);
         counters.add(Counter.DATAGRAMS_IN, datagrams);
         sampleStartNs = startNs;
@@ -113,10 +116,11 @@ final class CoalescingDelay {
             return micros + BACKLOG_STEP_US;
         }
         boolean isFutile = exchanges * TimeUnit.SECONDS.toNanos(1) < MIN_EXCHANGES_PER_SECOND * elapsedNs;
-        double scale = micros + OFFSET_US;
-        // Spare time shortens the lane's queue and lengthens the pace. Their sum is least by the square-root staffing
-        // rule.
-        double aim = 1 - SPARE * Math.sqrt(SHORT_US / Math.max(SHORT_US, scale));
-        return micros + scale * GAIN * ((isFutile ? 0 : load) - aim);
+        return micros + (micros + OFFSET_US) * GAIN * ((isFutile ? 0 : load) - (1 - spare()));
+    }
+
+    /** Spare time shortens the lane's queue and lengthens the pace. Their sum is least by the square-root staffing rule. */
+    private double spare() {
+        return SPARE * Math.sqrt(SHORT_US / Math.max(SHORT_US, micros + OFFSET_US));
     }
 }

@@ -31,6 +31,7 @@ class CoalescingDelayTest {
         assertThat(mostWaiting).isLessThan(SOCKET_EXCHANGES);
         // 200 exchanges take 1.2 ms.
         assertThat(delay.micros()).isBetween(1_000, 1_400);
+        assertThat(delay.isSaturated()).isFalse();
     }
 
     @Test
@@ -72,7 +73,7 @@ class CoalescingDelayTest {
     @Test
     void paceIsGoneSoonAfterThePeak() {
         run(200, 1_000_000, 0, 500);
-        run(200, 10_000, 0, 30);
+        run(200, 10_000, 0, 20);
 
         assertThat(delay.micros()).isZero();
     }
