@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import static io.kestrel.cli.Archives.SMALL_DISK;
+import static io.kestrel.cli.Archives.files;
 import static io.kestrel.cli.Archives.firstBad;
 import static io.kestrel.cli.Archives.line;
 import static io.kestrel.cli.Archives.lines;
@@ -20,7 +21,6 @@ import io.kestrel.log.os.HostMemory;
 import io.kestrel.server.replica.HardStateFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -208,20 +208,5 @@ class ArchiveIT {
         long position = firstBad(cluster);
         Tampering.flipBit(file, offset, bit);
         return position;
-    }
-
-    /** Uploads are renamed meanwhile, and {@link Files#walk} fails on a name that has gone since it was listed. */
-    private static List<Path> files(Path folder, String pattern) throws IOException {
-        List<Path> found = new ArrayList<>();
-        try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
-            for (Path entry : entries) {
-                if (Files.isDirectory(entry)) {
-                    found.addAll(files(entry, pattern));
-                } else if (entry.toString().matches(".*" + pattern)) {
-                    found.add(entry);
-                }
-            }
-        }
-        return found;
     }
 }

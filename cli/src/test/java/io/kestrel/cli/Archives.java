@@ -7,6 +7,11 @@ import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -64,5 +69,20 @@ final class Archives {
                 .getFirst()
                 .get("position")
                 .asLong();
+    }
+
+    /** Uploads are renamed meanwhile, and {@link Files#walk} fails on a name that has gone since it was listed. */
+    static List<Path> files(Path folder, String pattern) throws IOException {
+        List<Path> found = new ArrayList<>();
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
+            for (Path entry : entries) {
+                if (Files.isDirectory(entry)) {
+                    found.addAll(files(entry, pattern));
+                } else if (entry.toString().matches(".*" + pattern)) {
+                    found.add(entry);
+                }
+            }
+        }
+        return found;
     }
 }

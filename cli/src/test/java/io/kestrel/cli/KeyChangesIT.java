@@ -30,6 +30,9 @@ import org.junit.jupiter.api.Test;
 
 /** The procedures of docs/runbook.md#change-the-nodes-key, with real processes under load. */
 class KeyChangesIT {
+    /** Only a reader that is found through shared memory has no known version. */
+    private static final String LISTED_FROM_MEMORY = "\\?.*auditor";
+
     @Test
     @AsInProduction
     void capWorksAtOnceAndHoldsUnderALeaderThatWasDownWhenItWasSet() {
@@ -377,9 +380,7 @@ class KeyChangesIT {
             startAndSwitch(cluster);
             readOnlySharedMemory(cluster, key);
 
-            assertThat(cluster.run("key", "rotate").succeeds().stdout())
-                    .contains("auditor")
-                    .doesNotContain("version 7");
+            assertThat(cluster.run("key", "rotate").succeeds().stdout()).containsPattern(LISTED_FROM_MEMORY);
             cluster.run("key", "rotate", "finish").failsWith(1, "old keys");
         }
     }
@@ -406,14 +407,10 @@ class KeyChangesIT {
             Path key = add(cluster, "auditor", "subscribe");
             cluster.run("key", "rotate", "start").succeeds();
             restart(cluster, 0, 1, 2);
-            cluster.pub("read\n", "--client=1").succeeds();
-            Run reader = cluster.run("sub", "--via=shm", "--from=start", "--key", key);
-            Run.until("it reads", () -> reader.stdout().contains("read"));
-            awaitSession(cluster, key, false);
+            readOnlySharedMemory(cluster, key);
 
-            // Only a reader that is found through shared memory has no known version.
             assertThat(cluster.run("key", "rotate", "switch").succeeds().stdout())
-                    .containsPattern("\\?.*auditor");
+                    .containsPattern(LISTED_FROM_MEMORY);
         }
     }
 
@@ -552,20 +549,17 @@ class KeyChangesIT {
         restart(cluster, 0, 1, 2);
     }
 
+    /** The reader opens a session to fetch a pass, and ends it at once, so a test can only wait for there to be none. */
     private static void readOnlySharedMemory(ProcessCluster cluster, Path key) {
-        Run _ = cluster.run("sub", "--via=shm", "--key", key);
-        awaitSession(cluster, key, true);
-        awaitSession(cluster, key, false);
-    }
-
-    private static void awaitSession(ProcessCluster cluster, Path key, boolean hasSession) {
+        cluster.pub("read\n", "--client=1").succeeds();
+        Run reader = cluster.run("sub", "--via=shm", "--from=start", "--key", key);
+        Run.until("it reads", () -> reader.stdout().contains("read"));
         Operator operator = new Operator(ClusterFile.read(cluster.file), cluster.key());
+        long keyId = KeyFile.read(key).grant().keyId();
         Run.until(
-                "the session in which it fetches a pass " + (hasSession ? "comes" : "goes"),
-                () -> hasSession
-                        == operator.takeStock(Duration.ofSeconds(10)).outdatedClients().stream()
-                                .anyMatch(client -> client.keyId()
-                                        == KeyFile.read(key).grant().keyId()));
+                "it has no session",
+                () -> operator.takeStock(Duration.ofSeconds(10)).outdatedClients().stream()
+                        .noneMatch(client -> client.keyId() == keyId));
     }
 
     static void startAndSwitch(ProcessCluster cluster) {

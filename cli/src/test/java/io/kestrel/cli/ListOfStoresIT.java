@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import static io.kestrel.cli.Archives.SMALL_DISK;
+import static io.kestrel.cli.Archives.files;
 import static io.kestrel.cli.Archives.publish;
 import static io.kestrel.cli.Archives.verify;
 import static io.kestrel.cli.Tampering.SEGMENT;
@@ -10,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.Via;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -73,11 +75,8 @@ class ListOfStoresIT {
                         "cold_store=[\"" + folder + "\",\"s3://archive/orders\"]",
                         "cold_endpoint=" + s3.endpoint(),
                         SMALL_DISK);
-                Kestrel kestrel = Kestrel.connect(cluster.file)) {
-            // A new cluster takes no request before that, and its S3 clients can take seconds to start.
-            Run.until(
-                    "the bucket is adopted",
-                    () -> cluster.logs().stream().anyMatch(log -> log.contains(s3.endpoint() + " is this cluster's")));
+                // A new cluster takes no request until it has adopted the bucket, and S3 clients take seconds to start.
+                Kestrel kestrel = cluster.connect(Via.AUTO)) {
             Gateway gateway = kestrel.gateway(9);
             Random random = new Random(1);
             byte[][] messages = new byte[32][16 << 10];
@@ -120,11 +119,7 @@ class ListOfStoresIT {
     }
 
     private static Path object(Path store, long segmentNumber) throws IOException {
-        String name = HexFormat.of().toHexDigits(segmentNumber * SEGMENT) + "\\.\\d+\\.zst";
-        try (Stream<Path> files = Files.walk(store)) {
-            return files.filter(file -> file.getFileName().toString().matches(name))
-                    .findFirst()
-                    .orElseThrow();
-        }
+        return files(store, "/" + HexFormat.of().toHexDigits(segmentNumber * SEGMENT) + "\\.\\d+\\.zst")
+                .getFirst();
     }
 }
