@@ -336,6 +336,10 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [An independent check of holders, silence and withheld orders, with the other features](check-of-holders-and-silence.md)
 - [The check of 0.3.0, repeated after the last fixes](check-of-0.3.0-repeated.md)
 - [An independent check of the fixes since 900b635e](check-of-the-fixes-since-900b635e.md)
+- [An independent check of the core, and of the clients' record, at 2acda214](check-of-0.3.0-core.md)
+- [An independent check of the clients and connectors, at 2acda214](check-of-0.3.0-clients.md)
+- [An independent check of the operator's tools, at 2acda214](check-of-0.3.0-operators-tools.md)
+- [Strict forms again, and the unreliable tests](strict-forms-again.md)
 - [Deleting wire version 8](deleting-version-8.md)
 - [The stream's start](the-streams-start.md)
 - [Messages that do not fit a packet](messages-that-do-not-fit.md)

@@ -626,3 +626,11 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-1018: a slow reader that logged in for a feed's next message was never told](wrong-1018-a-slow-feed-reader-was-never-told.md)
 - [hang-1076: a MoldUDP64 receiver that did not hear the line was never answered](hang-1076-a-mold-request-was-never-answered.md)
 - [hang-1077: nobody could start at a quiet feed's end while the cold store was down](hang-1077-a-quiet-feed-needed-the-cold-store.md)
+- [slow-1316: a dead SoupBinTCP publisher's orders stand for 15 s, whatever `gateway_timeout` is](slow-1316-a-dead-soup-publisher-is-reported-late.md)
+- [hang-1317: after a second accepted loss, no copy of a service can replay past the outputs that it kept at the first](hang-1317-a-second-loss-stops-a-sound-service.md)
+- [hang-1320: after a power loss that one added member's host does not survive, the cluster can never have three voters again](hang-1320-a-dead-host-cannot-be-replaced.md)
+- [other-1321: after a restore, a member's ID is given again, and its first holder never stops](other-1321-a-restore-gives-a-members-id-again.md)
+- [wrong-1322: `verify` passes a new store that is still empty, and then reads nothing of the old one either](wrong-1322-verify-passes-an-unfilled-store.md)
+- [wrong-1323: `verify` passes a cold store from which the sealed end cannot be restored](wrong-1323-verify-passes-a-rotted-signature.md)
+- [wrong-1324: `verify` calls the cold tier intact, though one of its two stores is empty](wrong-1324-verify-overlooks-a-store.md)
+- [slow-1340: on some seeds, sweeps miss the times that their tests first asked for](slow-1340-sweeps-miss-their-times.md)

@@ -14,3 +14,5 @@ A stale message that comes untold is worse than an early notice.
 [wrong-871](wrong-871-a-clock-that-lost-time-between-answers.md) is related.
 
 **Since 0.3.0** this is an assumption, "Quick questions". That is [a weaker limit and no fix](../never-late.md), and the tests above were replaced by ones that hold the new limit.
+
+**Since 0.4.0** it is a known issue again, and [its tests are back](../strict-forms-again.md).

@@ -14,3 +14,5 @@ Forgetting the quickest round trip would do the same to a queue that stands in b
 **Test.** The two tests of `DriftingAgeTest` that are marked with this bug.
 
 **Since 0.3.0** this is an assumption, "Quick questions". That is [a weaker limit and no fix](../never-late.md), and the tests above were replaced by ones that hold the new limit.
+
+**Since 0.4.0** it is a known issue again, and [its tests are back](../strict-forms-again.md).

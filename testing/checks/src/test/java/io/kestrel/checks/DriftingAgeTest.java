@@ -79,10 +79,52 @@ class DriftingAgeTest {
     }
 
     @Test
-    @Assumption("Quick questions")
-    void distantSubscriberIsNotToldEarlyAtAll() {
-        assertThat(seenOfAMessage(distantSubscriber(), 0, BEHIND_AFTER_NS - MARGIN_NS))
+    @KnownIssue("wrong-870")
+    void distantSubscriberIsNotToldEarly() {
+        requireNoEarlyNoticeAfterDrift(distantSubscriber(), 0);
+    }
+
+    @Test
+    @KnownIssue("wrong-870")
+    void distantSubscriberIsNotToldEarlyAfterItsSourcesClockHasLostTime() {
+        requireNoEarlyNoticeAfterDrift(distantSubscriber(), SLOW_DRIFT);
+    }
+
+    @Test
+    void subscriberOfADistantNodeIsNotToldEarly() {
+        requireNoEarlyNoticeAfterDrift(subscriberOfADistantNode(), 0);
+    }
+
+    @Test
+    @KnownIssue("wrong-870")
+    void subscriberOfADistantNodeIsNotToldEarlyAfterTheLeadersClockHasLostTime() {
+        requireNoEarlyNoticeAfterDrift(subscriberOfADistantNode(), SLOW_DRIFT);
+    }
+
+    @Test
+    @KnownIssue("wrong-871")
+    void subscriberIsNotToldEarlyThoughItsSourcesClockLosesMuchTimeBetweenTwoAnswers() {
+        Notices reader = new Notices(rig, rig.fabric.addMachine(), rig.cluster.feedAddress(rig.leader()));
+        rig.hosts.get(rig.leader()).slowBootClock(0.08);
+
+        assertThat(seenOfAMessage(reader, 400 * MS, BEHIND_AFTER_NS - MARGIN_NS))
                 .containsExactly("message");
+    }
+
+    @Test
+    @KnownIssue("wrong-871")
+    void subscriberIsNotToldEarlyAfterDriftThoughItsPathHasGrownLonger() {
+        Machine host = rig.fabric.addMachine();
+        Notices reader = new Notices(rig, host, rig.cluster.feedAddress(rig.leader()));
+        rig.moveAway(host, FAR_NS);
+
+        requireNoEarlyNoticeAfterDrift(reader, SLOW_DRIFT);
+    }
+
+    private void requireNoEarlyNoticeAfterDrift(Notices reader, double lag) {
+        rig.hosts.get(rig.leader()).slowBootClock(lag);
+        rig.world.runFor(60 * SECOND);
+        requireLimit(reader, 0);
     }
 
     private Notices distantSubscriber() {

@@ -99,7 +99,7 @@ class ExpiryBesideForkTest extends ForkScenario {
 
     /** A full disk can commit no order, so its node takes one from the leader as far as their seals agree. */
     @Test
-    @Assumption("No unannounced rollback")
+    @KnownIssue("loss-883")
     void fullNodeKeepsWhatAForksOrderCoversOfThePartThatBothShare() {
         fork(false, false, () -> new ExpiryOperator(cluster).expireBefore(SHARED_CUT));
         survivor.drive.fill(0);
@@ -113,7 +113,7 @@ class ExpiryBesideForkTest extends ForkScenario {
 
     /** The order has an admin's key, a majority's commit and the store's seals, as a true one has. */
     @Test
-    @Assumption("No unannounced rollback")
+    @KnownIssue("loss-883")
     void forksOrderLeavesTheColdTierAloneWhileTheTrueNodeIsDown() {
         begin(1, true);
         writer.publish(1200).program.kill();

@@ -24,11 +24,19 @@ public @interface KnownIssue {
     /** The bug's name in docs/known-issues.md. */
     String value();
 
+    /**
+     * For a test that shows its bug only on a few seeds. Any change of the product changes what a seed does, so a pass
+     * does not show that the bug is mended, and does not fail the build.
+     */
+    boolean mayPass() default false;
+
     /** JUnit closes this after a test's last case. A test with parameters shows its bug if any of its cases fails. */
     record Verdict(Method test, AtomicBoolean hasFailed) implements AutoCloseable {
         @Override
         public void close() {
-            if (!hasFailed.get()) {
+            KnownIssue issue = test.getAnnotation(KnownIssue.class);
+            boolean mayPass = issue != null && issue.mayPass();
+            if (!hasFailed.get() && !mayPass) {
                 throw new AssertionError(
                         Handler.describe(test) + " was expected to fail, but passed. If the cause is"
                                 + " mended, remove the annotation and its entry in the documents; otherwise make the test reach it again.");

@@ -49,7 +49,7 @@ class RollbackBesideReaderTest extends LossScenario {
     }
 
     @Test
-    @Assumption("No unannounced rollback")
+    @KnownIssue("loss-610")
     void votersDoNotGoOnFromLessThanAGatewayWasTold() {
         goOnFromSnapshots(false);
         cluster.relay.kill();

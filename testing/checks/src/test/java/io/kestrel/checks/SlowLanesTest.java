@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Cluster;
 import io.kestrel.server.forwarding.Forwarder;
 import io.kestrel.sim.seeds.OnManySeeds;
+import io.kestrel.sim.seeds.Seeds;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -85,6 +87,17 @@ class SlowLanesTest {
         rig.world.runFor(SECOND);
 
         assertSoonNormal();
+    }
+
+    /** On about one seed in thirty, service is not yet normal a second after the lanes have become slow. */
+    @Test
+    @Tag("slow")
+    @KnownIssue(value = "slow-995", mayPass = true)
+    void bothHoldOnSixteenSeeds() {
+        for (long seed = 5; seed <= 16; seed++) {
+            Seeds.runOn(seed, () -> new SlowLanesTest().serviceIsSoonNormalAfterEveryNodeHasRestarted());
+            Seeds.runOn(seed, () -> new SlowLanesTest().serviceIsSoonNormalAfterTheLeadersLanesHaveStalled());
+        }
     }
 
     /** The limit is promise 5's. Service must then stay normal for a second. */

@@ -60,13 +60,13 @@ class SweepTest {
                 message -> positions.addLong(message.position()));
     }
 
-    @OnManySeeds(seeds = 2, fastOn = 2)
+    @OnManySeeds
     @Test
     void replaysFromDifferentPlacesShareOnePassOverTheDisk() {
         requireCrowdLevelAfterOnePass();
     }
 
-    @OnManySeeds(seeds = 2, fastOn = 2)
+    @OnManySeeds
     @Test
     void replaysOverUdpShareOnePassOverTheDisk() {
         host = rig.fabric.addMachine();
@@ -75,7 +75,7 @@ class SweepTest {
         requireCrowdLevelAfterOnePass();
     }
 
-    @OnManySeeds(seeds = 2, fastOn = 2)
+    @OnManySeeds
     @Test
     void filteredReplaysOverUdpShareOnePassOverTheDisk() {
         host = rig.fabric.addMachine();
@@ -128,6 +128,13 @@ class SweepTest {
         assertThat(count(Counter.SWEPT_BYTES) > 0 || route == Via.UDP).isTrue();
     }
 
+    @KnownIssue(value = "slow-1340", mayPass = true)
+    @OnManySeeds(fastOn = 16)
+    @Test
+    void relayThatServesASweepStaysCurrentOnEverySeed() {
+        filteredReplaysOnARelaysHostShareOneCopyAndTheRelayStaysCurrent();
+    }
+
     @Test
     void crowdThatIsALittleLateDoesNotWaitForAReplayFromFarBack() {
         rig.world.runFor(40 * SECOND);
@@ -142,6 +149,18 @@ class SweepTest {
 
     @Test
     void readersThatAreSlowerThanTheStreamLetACrowdPassAndMissNothing() {
+        requireCrowdToPassSlowReaders(14 * SECOND, 30 * SECOND);
+    }
+
+    /** About one seed in three misses these limits. */
+    @KnownIssue(value = "slow-1340", mayPass = true)
+    @OnManySeeds
+    @Test
+    void crowdPassesSlowReadersWithinTwelveSecondsAndTheyAreLevelWithinTwenty() {
+        requireCrowdToPassSlowReaders(12 * SECOND, 20 * SECOND);
+    }
+
+    private void requireCrowdToPassSlowReaders(long crowdLimitNs, long slowLimitNs) {
         rig.world.runFor(12 * SECOND);
         List<LateReader> slow = crowd(5, 12 * SECOND);
         slow.forEach(reader -> reader.restNs = 16 * MS);
@@ -149,11 +168,11 @@ class SweepTest {
         List<LateReader> quick = crowd(20, 10 * SECOND);
 
         // The slow ones take a third of the disk.
-        requireLevelWithin(14 * SECOND, quick);
+        requireLevelWithin(crowdLimitNs, quick);
 
         assertThat(slow).noneMatch(LateReader::isLevel).allMatch(reader -> reader.next > reader.first);
         slow.forEach(reader -> reader.restNs = 0);
-        requireLevelWithin(30 * SECOND, slow);
+        requireLevelWithin(slowLimitNs, slow);
     }
 
     @Test

@@ -1,10 +1,12 @@
 package io.kestrel.sim;
 
+import io.kestrel.checks.KnownIssue;
 import io.kestrel.sim.world.TraceLogging;
 import io.kestrel.sim.world.World;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,9 +31,19 @@ class RandomForksTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void survivorsOfAForkDestroyNoneOfTheirCommittedBytes(long seed) {
+        Forks.play(worldOf(seed));
+    }
+
+    /** About one fork in a thousand fails this. {@code ExpiryBesideForkTest} shows the bug in every run. */
+    @Test
+    @KnownIssue(value = "loss-883", mayPass = true)
+    void forksOrderDeletesNothingThatASurvivorHasLeftToTheColdTier() {
+        seeds().forEach(seed -> Forks.playStrictly(worldOf(seed)));
+    }
+
+    private static World worldOf(long seed) {
         World world = new World(seed, ONLY_SEED != null ? System.err::println : null);
         TraceLogging.sendTo(world);
-
-        Forks.play(world);
+        return world;
     }
 }

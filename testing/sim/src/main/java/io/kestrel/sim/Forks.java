@@ -45,9 +45,11 @@ final class Forks {
     private final RandomStream random;
     private final BareCluster cluster;
     private final Geometry geometry;
+    private final boolean excusesLoss883;
     private long orderedEnd;
 
-    private Forks(World world, RandomStream random) {
+    private Forks(World world, boolean excusesLoss883) {
+        RandomStream random = world.stream("fork");
         Plan plan = Plan.random(random, random);
         // A survivor's own settings must let nothing expire, or the check could not tell who is to blame.
         while (plan.retention() != Plan.Retention.KEEP_ALL && plan.retention() != Plan.Retention.GO_COLD) {
@@ -56,6 +58,7 @@ final class Forks {
         world.note("a fork is made of %s", plan);
         this.world = world;
         this.random = random;
+        this.excusesLoss883 = excusesLoss883;
         this.cluster = new BareCluster(world, plan);
         this.geometry = plan.settings().geometry();
     }
@@ -69,7 +72,12 @@ final class Forks {
     }
 
     static void play(World world) {
-        new Forks(world, world.stream("fork")).play();
+        new Forks(world, true).play();
+    }
+
+    /** Also requires what a survivor has left to the cold tier, which a fork's order deletes (loss-883). */
+    static void playStrictly(World world) {
+        new Forks(world, false).play();
     }
 
     private void play() {
@@ -130,8 +138,10 @@ final class Forks {
         }
         List<TrueCopy> copies = survivors.stream().map(this::survive).toList();
         Vault vault = new Vault(cluster.buckets, geometry.segmentBytes());
-        cluster.buckets.forEach(bucket ->
-                bucket.beforeEachDeletion(() -> copies.forEach(copy -> copy.forgetHandedOver(vault, orderedEnd))));
+        if (excusesLoss883) {
+            cluster.buckets.forEach(bucket ->
+                    bucket.beforeEachDeletion(() -> copies.forEach(copy -> copy.forgetHandedOver(vault, orderedEnd))));
+        }
         cluster.fabric.setWeather(random.chance(0.7) ? Weather.CALM : Weather.random(random, 0.05));
         others.forEach(site -> site.start(random.chance(0.7) ? StartMode.TRUST_DISK : StartMode.NORMAL));
         world.runFor(random.spread(2 * SECOND, 6 * SECOND));

@@ -37,6 +37,7 @@ public final class CommitHistory {
     private long lastStartNs;
     private long lastElectionNs;
     private long unknownAgeEnd;
+    private boolean excusesEarlyNotices = true;
 
     public CommitHistory(World world, Chronicle chronicle, IntSupplier nodes) {
         this.nodes = nodes;
@@ -136,10 +137,15 @@ public final class CommitHistory {
         return precedesAnElection && before != null && before.getValue() < lastStartNs;
     }
 
+    /** From now on, any notice that comes before {@code behind_after} is a violation, as the promise has it (wrong-870). */
+    public void excuseNoEarlyNotice() {
+        excusesEarlyNotices = false;
+    }
+
     /** By how much a reader on that host may overstate that position's age: a follower's share, the relays' and its own. */
     long greatestExcessNs(long position, Machine reader) {
         long sinceNs = world.nowNs() - ageNs(appended, position, 0);
-        return questions.greatestNs(reader, relayHosts, sinceNs);
+        return excusesEarlyNotices ? questions.greatestNs(reader, relayHosts, sinceNs) : 0;
     }
 
     boolean hasLeftSomeMemory(long position) {
