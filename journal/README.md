@@ -344,3 +344,4 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [The stream's start](the-streams-start.md)
 - [Messages that do not fit a packet](messages-that-do-not-fit.md)
 - [A port for presence](a-port-for-presence.md)
+- [An independent check of the budget](check-of-the-budget.md)
