@@ -635,3 +635,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-1324: `verify` calls the cold tier intact, though one of its two stores is empty](wrong-1324-verify-overlooks-a-store.md)
 - [slow-1340: on some seeds, sweeps miss the times that their tests first asked for](slow-1340-sweeps-miss-their-times.md)
 - [hang-1360 and other-1361: the highest `max_sessions` left no room for filters, and 0.3.0's heap was refused](hang-1360-the-highest-max-sessions-left-no-room-for-filters.md)
+- [loss-1355: with a gap in the cold store, expiry passed a legal hold](loss-1355-a-gap-let-expiry-pass-a-hold.md)

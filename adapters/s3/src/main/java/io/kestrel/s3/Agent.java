@@ -98,6 +98,7 @@ final class Agent {
             case LIST -> text = String.join("\n", store.list(call.text, call.length));
             case DELETE -> store.delete(call.text);
             case DELETE_IN_ORDER -> store.deleteInOrder(call.text.lines().toList());
+            case REQUIRE_UNLOCKED -> store.requireUnlocked(call.text);
             case DONE, FAILED, PERMIT -> throw new IOException("that is no request");
         }
         call.send(Call.Kind.DONE, 0, length, text);

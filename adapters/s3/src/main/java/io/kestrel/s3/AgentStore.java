@@ -101,6 +101,11 @@ public final class AgentStore implements Store {
     }
 
     @Override
+    public void requireUnlocked(String name) {
+        ask(Call.Kind.REQUIRE_UNLOCKED, name, 0, null, 0);
+    }
+
+    @Override
     public void deleteInOrder(List<String> names) {
         ask(Call.Kind.DELETE_IN_ORDER, String.join("\n", names), 0, null, 0);
     }

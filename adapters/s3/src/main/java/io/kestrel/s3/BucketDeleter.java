@@ -94,7 +94,7 @@ final class BucketDeleter {
      * A versioned bucket accepts the deletion of a locked object, and hides the object behind a delete marker. So the lock has to be
      * looked for first, and a refusal to answer keeps the object.
      */
-    private void requireUnlocked(String name) {
+    void requireUnlocked(String name) {
         if (HistoryStore.segmentOf(name) < 0) {
             return;
         }

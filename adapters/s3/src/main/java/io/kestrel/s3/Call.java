@@ -17,6 +17,7 @@ final class Call {
         LIST,
         DELETE,
         DELETE_IN_ORDER,
+        REQUIRE_UNLOCKED,
         DONE,
         FAILED,
         /** From the agent, during a put: how much may it send now? */

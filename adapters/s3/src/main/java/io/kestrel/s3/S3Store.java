@@ -146,6 +146,15 @@ public final class S3Store implements Store {
     }
 
     @Override
+    public void requireUnlocked(String name) {
+        try {
+            session().deleter.requireUnlocked(name);
+        } catch (SdkException e) {
+            throw failure("expire " + name + " in", e);
+        }
+    }
+
+    @Override
     public void deleteInOrder(List<String> names) {
         try {
             session().deleter.deleteInOrder(names);

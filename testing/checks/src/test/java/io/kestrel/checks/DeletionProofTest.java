@@ -235,6 +235,35 @@ class DeletionProofTest extends ForkScenario {
     }
 
     @Test
+    void heldSegmentBeforeAGapStaysReadableWithAllThatFollowsItUntilTheHoldIsLifted() {
+        begin(1, true);
+        publish(3600);
+        objects()
+                .subMap(Index.stem(20L * SEGMENT_BYTES), Index.stem(23L * SEGMENT_BYTES))
+                .clear();
+        replaceDisks(3);
+        cluster.bucket.hold(name -> name.contains(Index.stem(3L * SEGMENT_BYTES)));
+
+        expireBefore(40);
+
+        assertThat(ColdScenario.segmentsIn(cluster.bucket))
+                .map(segment -> segment / SEGMENT_BYTES)
+                .containsSequence(18L, 19L, 23L, 24L);
+        assertThat(cluster.trace).anyMatch(line -> line.contains("legal hold"));
+        for (Disaster.Reader reader : cluster.readersOnEveryPath(From.position(3L * SEGMENT_BYTES))) {
+            cluster.await("it has begun", () -> !reader.delivered.isEmpty());
+            assertThat(reader.delivered.firstKey() / SEGMENT_BYTES).isEqualTo(3);
+        }
+
+        cluster.bucket.hold(_ -> false);
+        cluster.world.runFor(30 * SECOND);
+
+        assertThat(ColdScenario.segmentsIn(cluster.bucket))
+                .map(segment -> segment / SEGMENT_BYTES)
+                .containsSequence(18L, 19L, 40L);
+    }
+
+    @Test
     void nodeWithoutTheSealsOfALongGapTakesThemFromItsPeerWithoutDelayOrWarning() {
         begin(1, true);
         publish(3600);

@@ -108,6 +108,11 @@ public final class HistoryStore implements Store {
     }
 
     @Override
+    public void requireUnlocked(String name) {
+        store.requireUnlocked(storedName(name));
+    }
+
+    @Override
     public void deleteInOrder(List<String> names) {
         store.deleteInOrder(names.stream().map(this::storedName).toList());
     }

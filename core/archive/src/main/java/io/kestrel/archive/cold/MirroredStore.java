@@ -56,6 +56,11 @@ public final class MirroredStore implements Store {
     }
 
     @Override
+    public void requireUnlocked(String name) {
+        stores.forEach(store -> store.requireUnlocked(name));
+    }
+
+    @Override
     public void deleteInOrder(List<String> names) {
         stores.forEach(store -> store.deleteInOrder(names));
     }

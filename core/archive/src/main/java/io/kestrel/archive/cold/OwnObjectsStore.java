@@ -94,6 +94,11 @@ public final class OwnObjectsStore implements Store {
     }
 
     @Override
+    public void requireUnlocked(String name) {
+        deletable(List.of(name)).forEach(store::requireUnlocked);
+    }
+
+    @Override
     public void deleteInOrder(List<String> names) {
         store.deleteInOrder(deletable(names));
     }

@@ -57,6 +57,11 @@ public final class StallBreaker implements Store {
         watchChange(() -> store.delete(name));
     }
 
+    @Override
+    public void requireUnlocked(String name) {
+        watchChange(() -> store.requireUnlocked(name));
+    }
+
     /** Not watched, since a healthy store may take longer than the breaker waits. */
     @Override
     public void deleteInOrder(List<String> names) {

@@ -51,6 +51,9 @@ public interface Store extends AutoCloseable {
     /** Does nothing if there is no such object. Fails if it is a segment's, and is under a legal hold or another lock. */
     void delete(String name);
 
+    /** Fails if {@link #delete} would find a lock, and changes nothing. A folder has no locks to ask about. */
+    default void requireUnlocked(String name) {}
+
     /**
      * Deletes the objects of successive segments, and stops at the first that fails. A store may delete an index at the same time as
      * the next segment's data. Either way, the segments that can still be read have no gap.

@@ -210,6 +210,11 @@ final class GuardedStore implements Store {
     }
 
     @Override
+    public void requireUnlocked(String name) {
+        store.requireUnlocked(name);
+    }
+
+    @Override
     public void deleteInOrder(List<String> names) {
         if (store.isMounted() || names.isEmpty()) {
             names.forEach(this::delete);

@@ -34,6 +34,11 @@ final class ColdExpiry extends ColdJob {
     private long reviewedOnPeers;
     private boolean hasDeleted;
 
+    /** Up to this name, no object before a gap was locked when the store was asked. */
+    private String lastUnlocked = "";
+
+    private String lastLocked = "";
+
     ColdExpiry(ColdServices parts, Network network) {
         super(parts, network);
         this.ages = newAges(cold);
@@ -65,6 +70,7 @@ final class ColdExpiry extends ColdJob {
         }
         if (history != reviewedHistory || resets != reviewedResets) {
             check = new DeletionCheck(this);
+            lastUnlocked = "";
         }
         reviewedHistory = history;
         reviewedResets = resets;
@@ -82,6 +88,7 @@ final class ColdExpiry extends ColdJob {
         tier.setStillOwedFrom(stillOwedFrom(names, first));
         long limit = Math.min(oldest, peers.oldestOnVoters());
         check.beginRound();
+        String unlockedBefore = lastUnlocked;
         guard.runPinned(
                 () -> hasDeleted = first < limit && (expire(names, limit, oldest) || expireAfterGap(limit, oldest)));
         if (first != Long.MAX_VALUE && node.isVoter()) {
@@ -98,7 +105,7 @@ final class ColdExpiry extends ColdJob {
             tier.setSecondSegmentStart(ages.startOf(keptFrom + segmentBytes));
         }
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
-        boolean goesOn = check.isUnfinished() || hasDeleted;
+        boolean goesOn = check.isUnfinished() || hasDeleted || !lastUnlocked.equals(unlockedBefore);
         reviewDueNs =
                 goesOn ? Long.MIN_VALUE : node.nowNs() + (check.awaitsPeers() ? Math.min(gapNs, retryNs(node)) : gapNs);
         return goesOn;
@@ -157,7 +164,7 @@ final class ColdExpiry extends ColdJob {
         return count > 0;
     }
 
-    /** What precedes a gap in the chain of seals must stay, but holds up nothing that follows the gap. */
+    /** What precedes a gap in the chain of seals must stay, but holds up what follows the gap only if it is locked. */
     private boolean expireAfterGap(long limit, long oldest) {
         long from = check.provableFrom();
         if (from < 0 || from >= limit) {
@@ -166,7 +173,31 @@ final class ColdExpiry extends ColdJob {
         List<String> names = cold.store().list(Index.stem(from), NAMES_PER_SWEEP).stream()
                 .filter(name -> Index.segmentOf(name) >= from)
                 .toList();
-        return expire(names, limit, oldest);
+        return parts.lease.mayUpload()
+                && countTooOld(indexedBefore(limit, names)) > 0
+                && isUnlockedBefore(from)
+                && expire(names, limit, oldest);
+    }
+
+    /** No deletion meets the locks before a gap, so they are asked for, a batch in each step. Returns whether all have been, and none was found. */
+    private boolean isUnlockedBefore(long gapEnd) {
+        List<String> names = cold.store().list(lastUnlocked, NAMES_PER_BATCH).stream()
+                .takeWhile(name -> name.compareTo(Index.stem(gapEnd)) < 0)
+                .toList();
+        for (String name : names) {
+            try {
+                cold.store().requireUnlocked(name);
+            } catch (UncheckedIOException e) {
+                // The warning of the gap would always crowd out one by warnOfHold.
+                if (!name.equals(lastLocked)) {
+                    LOG.warn("{} stays in the cold tier, with all that follows it: {}", name, e.getMessage());
+                }
+                lastLocked = name;
+                return false;
+            }
+            lastUnlocked = name;
+        }
+        return names.size() < NAMES_PER_BATCH;
     }
 
     /**

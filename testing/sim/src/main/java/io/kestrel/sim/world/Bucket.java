@@ -311,9 +311,7 @@ public final class Bucket {
             if (deleteNs > 0 && world.running != null) {
                 world.running.blockUntil(world.nowNs() + deleteNs);
             }
-            if (isHeld.test(name)) {
-                throw new UncheckedIOException("it is under a legal hold", new IOException());
-            }
+            requireNotHeld(name);
             beforeDeletion.run();
             seen().remove(name);
             world.note("expires %s", name);
@@ -321,6 +319,18 @@ public final class Bucket {
                 world.mark(Mark.EXPIRED_IN_STORE);
             }
             step();
+        }
+
+        @Override
+        public void requireUnlocked(String name) {
+            begin();
+            requireNotHeld(name);
+        }
+
+        private void requireNotHeld(String name) {
+            if (isHeld.test(name)) {
+                throw new UncheckedIOException("it is under a legal hold", new IOException());
+            }
         }
 
         @Override
