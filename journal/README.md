@@ -342,6 +342,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Strict forms again, and the unreliable tests](strict-forms-again.md)
 - [Deleting wire version 8](deleting-version-8.md)
 - [The stream's start](the-streams-start.md)
+- [An independent check of the fixes to what the cluster keeps](check-of-the-keeping-fixes.md)
 - [Messages that do not fit a packet](messages-that-do-not-fit.md)
 - [A port for presence](a-port-for-presence.md)
 - [An independent check of the budget](check-of-the-budget.md)
