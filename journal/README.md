@@ -336,6 +336,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [An independent check of holders, silence and withheld orders, with the other features](check-of-holders-and-silence.md)
 - [The check of 0.3.0, repeated after the last fixes](check-of-0.3.0-repeated.md)
 - [An independent check of the fixes since 900b635e](check-of-the-fixes-since-900b635e.md)
+- [An independent check of the fixes of groups, notices and `OutputReader`](check-of-the-reading-fixes.md)
 - [An independent check of the core, and of the clients' record, at 2acda214](check-of-0.3.0-core.md)
 - [An independent check of the clients and connectors, at 2acda214](check-of-0.3.0-clients.md)
 - [An independent check of the operator's tools, at 2acda214](check-of-0.3.0-operators-tools.md)

@@ -636,3 +636,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [slow-1340: on some seeds, sweeps miss the times that their tests first asked for](slow-1340-sweeps-miss-their-times.md)
 - [hang-1360 and other-1361: the highest `max_sessions` left no room for filters, and 0.3.0's heap was refused](hang-1360-the-highest-max-sessions-left-no-room-for-filters.md)
 - [loss-1355: with a gap in the cold store, expiry passed a legal hold](loss-1355-a-gap-let-expiry-pass-a-hold.md)
+- [wrong-1350: an `OutputReader` from `LIVE` repeated old outputs after a reboot](wrong-1350-a-live-reader-repeated-old-outputs.md)
+- [wrong-1351: a new subscriber on a sound cluster was told that it had lost its source](wrong-1351-a-new-subscriber-was-told-of-a-loss.md)
+- [other-1352: a dead relay's file let a live start with `Via.SHM` read over UDP](other-1352-a-dead-relay-let-a-live-start-use-udp.md)

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** A host of subscribers has a relay that no cluster file lists. */
@@ -27,7 +28,8 @@ class UnlistedRelayIT {
                     file, Files.readString(cluster.file) + "shared_memory = \"%s\"\n".formatted(cluster.folder));
             String listen = "--listen=127.0.0.1:" + ProcessCluster.freePorts(1);
             cluster.environment.put("KESTREL_CLUSTER", file.toString());
-            cluster.run("relay", "--json", "--threads=1", listen).awaitJson(1);
+            Run relay = cluster.run("relay", "--json", "--threads=1", listen);
+            relay.awaitJson(1);
             Cluster here = ClusterFile.read(file);
             Host host = Hosts.of(here);
 
@@ -46,6 +48,25 @@ class UnlistedRelayIT {
                     assertThat(read).hasSize(1);
                 }
             }
+
+            relay.close();
+            Run.until("a live start insists on shared memory again", () -> {
+                Subscriber.Options options = new Subscriber.Options(Via.SHM, List.of());
+                try (Network network = host.networks().get();
+                        Subscriber subscriber =
+                                new Subscriber(host, network, here, cluster.key(), From.LIVE, options)) {
+                    return !findsItsPlaceSoon(subscriber, network);
+                }
+            });
         }
+    }
+
+    private static boolean findsItsPlaceSoon(Subscriber subscriber, Network network) {
+        long endNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+        while (!subscriber.isLocated() && System.nanoTime() < endNs) {
+            subscriber.poll(_ -> {});
+            network.await(subscriber.patienceNs());
+        }
+        return subscriber.isLocated();
     }
 }

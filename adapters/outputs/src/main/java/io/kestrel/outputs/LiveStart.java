@@ -12,7 +12,7 @@ import org.agrona.concurrent.NanoClock;
  * message from before the reader was made.
  *
  * <p>This host's wall clock may be wrong, and is not used. A message is earlier if it has been committed for longer than the reader has
- * existed. A node that has restarted understates such ages, so a message is also earlier if it is stamped that long before the last one.
+ * existed. A node that has restarted understates such ages, so a message is also earlier if it is stamped that long before the log's end.
  */
 final class LiveStart {
     /** An age can be too high by the delay of a question. To hand over an output that is slightly early does less harm than to skip one. */
@@ -39,7 +39,7 @@ final class LiveStart {
     private long end = UNKNOWN;
 
     private long waitedNs;
-    /** The stamp of the last message before {@link #end}. */
+    /** What the log's stamps had reached by then, at least. After a reboot only the new leader's own records show that. */
     private long lastStampNs = UNKNOWN;
 
     /** Where the present scout began, and what its first message showed. */
@@ -83,6 +83,8 @@ final class LiveStart {
             position = end;
             waitedNs = clock.nanoTime() - createdNs;
         }
+        long sinceEndNs = clock.nanoTime() - createdNs - waitedNs;
+        lastStampNs = Math.max(lastStampNs, scout.lastTimeNs() - sinceEndNs);
         // The last stride is read to its end, for its last stamp.
         boolean hasSeenEnough = scout.position() >= end || (first != Verdict.NONE && position < lastStride());
         if (!hasSeenEnough) {

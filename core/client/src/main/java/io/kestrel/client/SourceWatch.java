@@ -30,6 +30,11 @@ final class SourceWatch implements AutoCloseable {
     /** Until then no later confirmation is due. The time runs from its arrival, so a long path does not use it up. */
     private long vouchedUntilNs = Long.MIN_VALUE;
 
+    private boolean hasMetSource;
+    private long metNs;
+    /** What an earlier subscriber had waited. */
+    private long inheritedNs;
+
     private long lookedNs;
     private long waitedNs;
     private volatile boolean lacksSource;
@@ -56,6 +61,7 @@ final class SourceWatch implements AutoCloseable {
     /** Before the first poll: takes over the wait of a subscriber that had reached that offset. The handler is not told of a loss that this implies. */
     void goOnFrom(long reachedOffset, long earlierWaitNs, long nowNs) {
         repeatedEnd = reachedOffset;
+        inheritedNs = earlierWaitNs;
         waitedNs = earlierWaitNs;
         lookedNs = nowNs;
         lacksSource = waitedNs >= limitNs;
@@ -69,10 +75,11 @@ final class SourceWatch implements AutoCloseable {
      */
     void poll(Subscriber.Handler handler, boolean isRiding, long nowNs) {
         boolean isVouchedFor = checkIsVouchedFor(nowNs);
+        boolean hasJustMet = checkHasJustMetSource(nowNs);
         boolean isOwed = place.isFound() ? checkIsOwedBytes() : !place.startsLive();
         boolean hasAdvanced = cursor.offset() != offset && cursor.offset() > repeatedEnd;
         boolean isServed = hasAdvanced || (isVouchedFor && !isOwed && !sources.isUnsupplied());
-        boolean isNoOutage = !isServed && ((isRiding && isVouchedFor) || sources.awaitsVerdict());
+        boolean isNoOutage = !isServed && (hasJustMet || (isRiding && isVouchedFor) || sources.awaitsVerdict());
         long stepNs = isNoOutage ? 0 : Math.min(nowNs - lookedNs, limitNs / STEPS_PER_LIMIT);
         waitedNs = isServed ? 0 : waitedNs + stepNs;
         offset = cursor.offset();
@@ -104,6 +111,19 @@ final class SourceWatch implements AutoCloseable {
             vouchedUntilNs = nowNs + CONFIRMATION_GAP_NS;
         }
         return nowNs < vouchedUntilNs && sources.isCurrent(nowNs);
+    }
+
+    /**
+     * The first session takes several polls to open, and its first answer cannot date a confirmation. Once a current source has been
+     * reached, neither delay was an outage. This holds only once, so sources that answer and supply nothing cannot put a notice off.
+     */
+    private boolean checkHasJustMetSource(long nowNs) {
+        if (!hasMetSource && sources.isCurrent(nowNs)) {
+            hasMetSource = true;
+            metNs = nowNs;
+            waitedNs = inheritedNs;
+        }
+        return hasMetSource && confirmedNs == Long.MIN_VALUE && nowNs - metNs < CONFIRMATION_GAP_NS;
     }
 
     /** A replay may have to fetch much before its place moves, so whatever arrives counts for it. */

@@ -302,6 +302,11 @@ public final class Subscriber implements AutoCloseable {
         return cursor.lastNumber();
     }
 
+    /** The latest timestamp that it has read, which may be that of a leader's own record; 0 before the first. */
+    public long lastTimeNs() {
+        return sources.chain.timeNs();
+    }
+
     /** The position at which the latest history that it knows of starts; 0 unless a loss has been accepted. */
     public long historyStart() {
         return cursor.history().id();

@@ -380,6 +380,21 @@ class EarlyOutputTest {
     }
 
     @Test
+    void liveReaderThatStartsBeforeRebootedNodesRepeatsNoOldOutput() {
+        startCluster();
+        start(rig.outside, new Counting(), true);
+        Sender orders = publishFive();
+        rig.hosts.forEach(Machine::losePower);
+        rig.world.runFor(10 * SECOND);
+        Program program = rig.fabric.addMachine().start("gateway");
+        OutputReader reader = new OutputReader(setup(program), From.LIVE);
+        rig.world.after(3 * SECOND, () -> IntStream.range(0, rig.hosts.size()).forEach(rig::start));
+        rig.world.after(7 * SECOND, () -> IntStream.range(0, 5).forEach(_ -> orders.offer()));
+
+        assertThat(numbersFrom(reader, program, 20)).isEqualTo(numbers(11, 20));
+    }
+
+    @Test
     void gatewayThatIsSlowerThanABurstDoesNotBlameTheLog() {
         startCluster(new Rig(Rig.realisticSettings(Map.of())));
         Gateway gateway = new Gateway(rig.outside);

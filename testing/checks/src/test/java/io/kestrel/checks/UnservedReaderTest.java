@@ -168,6 +168,29 @@ class UnservedReaderTest implements Subscriber.Handler {
         assertThat(notices.subscriber.lacksSource()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newReaderThatIsPolledOnceATickIsToldOfNoLoss(boolean startsLive) {
+        Machine relayHost = rig.fabric.addMachine();
+        startRelayOn(relayHost);
+        sender.publish(5);
+        Subscriber subscriber = new Subscriber(
+                reader.host(),
+                reader.host().networks().get(),
+                clusterWithRelayOn(relayHost),
+                rig.key(Grant.Role.SUBSCRIBE, 0),
+                startsLive ? From.LIVE : From.number(1),
+                Subscriber.Options.DEFAULTS);
+
+        for (int tick = 0; tick < 15; tick++) {
+            subscriber.poll(this);
+            rig.world.runFor(300 * MS);
+        }
+
+        assertThat(subscriber.isLocated()).isTrue();
+        assertThat(seen).doesNotContain("lost");
+    }
+
     @Test
     void replayThatFindsASourceAgainStaysBehindUntilItIsLevel() {
         Rig own = new Rig();
@@ -298,12 +321,22 @@ class UnservedReaderTest implements Subscriber.Handler {
     }
 
     private Program readThroughRelayOn(Machine relayHost) {
+        Program program = startRelayOn(relayHost);
+        read(clusterWithRelayOn(relayHost));
+        return program;
+    }
+
+    private Cluster clusterWithRelayOn(Machine relayHost) {
+        return new Cluster(
+                rig.cluster.id(), rig.cluster.nodes(), List.of(relayHost.address(8000)), rig.cluster.settings());
+    }
+
+    private Program startRelayOn(Machine relayHost) {
         Program program = relayHost.start("relay");
         long address = relayHost.address(8000);
         Relay relay = new Relay(program.host(), rig.cluster, relayKey, address, List.of(), new Relay.Options(1, -1));
         relay.workers().forEach(program::run);
         rig.await("the relay is current", relay::isCurrent);
-        read(new Cluster(rig.cluster.id(), rig.cluster.nodes(), List.of(address), rig.cluster.settings()));
         return program;
     }
 

@@ -1,11 +1,12 @@
 package io.kestrel.client.feed;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.log.Memory;
+import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Host;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The relays on this host that the cluster file does not name. They are known by the {@linkplain Cluster#streamName names} of their shared memory. */
@@ -31,10 +32,18 @@ final class UnlistedFeeds {
             found = host.memory().names().stream()
                     .filter(name -> !known.contains(name))
                     .map(STREAM_NAME::matcher)
-                    .filter(Matcher::matches)
+                    .filter(name -> name.matches() && isTended(name.group(), nowNs))
                     .map(name -> Address.parse(name.group(1) + ":" + name.group(2)))
                     .toList();
         }
         return found;
+    }
+
+    /** A relay that was killed leaves its memory behind. */
+    private boolean isTended(String name, long nowNs) {
+        try (Memory.Region region = LocalStream.tryOpen(host.memory(), name)) {
+            TermBuffers terms = region == null ? null : TermBuffers.attach(region.buffer());
+            return terms != null && (terms.isCurrent(nowNs) || terms.isServed(nowNs));
+        }
     }
 }
