@@ -91,8 +91,9 @@ final class GatewayState implements Publisher.Listener {
         }
     }
 
+    /** A program's own resume can displace nobody else, so that is asked for even after an outage. */
     private long openingDeadlineNs() {
-        return opensForTime() ? Long.MAX_VALUE : wantedUntilNs;
+        return opensForTime() || fenceRequest.isOfSameProgram() ? Long.MAX_VALUE : wantedUntilNs;
     }
 
     void requestTime(long timeNs) {

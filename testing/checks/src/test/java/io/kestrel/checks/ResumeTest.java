@@ -88,6 +88,23 @@ class ResumeTest {
         assertThat(second.publish(successor, "two")).isInstanceOf(Outcome.Sequenced.class);
     }
 
+    /** So a SoupBinTCP session is confirmed though its client's first heartbeat came in an outage. */
+    @Test
+    void sameProgramsResumeOutlastsAnOutageButAStandbysDoesNot() {
+        Holder saved = foundAt(10);
+        Holder other = first.awaitOpen(first.client.gateway(2)).holder();
+        Desk hasty = new Desk(rig, SECOND).cutOff();
+        Caller own = hasty.client.resumeFor(saved, NONCE);
+        Caller standby = hasty.client.resume(other);
+        rig.world.runFor(3 * SECOND);
+
+        hasty.mend();
+        rig.world.runFor(3 * SECOND);
+
+        assertThat(own.hasOpened()).isTrue();
+        assertThat(standby.hasOpened()).isFalse();
+    }
+
     @Test
     void resumeWithAnotherNonceIsNotTakenForTheWinner() {
         Holder saved = foundAt(10);
