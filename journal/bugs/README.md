@@ -639,3 +639,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-1350: an `OutputReader` from `LIVE` repeated old outputs after a reboot](wrong-1350-a-live-reader-repeated-old-outputs.md)
 - [wrong-1351: a new subscriber on a sound cluster was told that it had lost its source](wrong-1351-a-new-subscriber-was-told-of-a-loss.md)
 - [other-1352: a dead relay's file let a live start with `Via.SHM` read over UDP](other-1352-a-dead-relay-let-a-live-start-use-udp.md)
+- [wrong-1365: after an outage, a woken SoupBinTCP publisher displaced a successor that had sent heartbeats](wrong-1365-a-soup-successor-stayed-unheard.md)
+- [wrong-1366: a C gateway whose messages had been rolled back was told only that it was fenced](wrong-1366-a-c-gateway-was-not-told-of-a-rollback.md)

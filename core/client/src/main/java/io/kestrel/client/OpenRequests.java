@@ -113,15 +113,30 @@ record OpenRequests(
             publisher.end(Failure.OPEN_AGAIN);
         } else if (mayHaveWon && opening.endIfUnrecognised == Failure.FENCED) {
             endAsFenced(publisher);
-        } else if (publisher.window.twin ? mayHaveWon || opening.isOfSameProgram() : mayHaveWon && opening.resumes()) {
+        } else if (opening.isOfSameProgram() || (mayHaveWon && (publisher.window.twin || opening.resumes()))) {
             opening.onLooking();
-            var _ = commands.ask(Request.ASK_HOLDER, publisher.client(), HolderQuery.FENCE)
-                    .thenAccept(holder -> onHolder(publisher, ticket, holder));
+            var _ = commands.ask(Request.ASK_HOLDER, publisher.client(), HolderQuery.LAST_SEQ)
+                    .thenAccept(lastSeq -> onLastSeq(publisher, ticket, lastSeq));
             return true;
         } else {
             publisher.end(Failure.FENCED);
         }
         return false;
+    }
+
+    /** Openings since a rollback hide it from the generation, so only the last number shows it. */
+    private void onLastSeq(Publisher publisher, long ticket, long lastSeq) {
+        if (lastSeq < publisher.lastSequenced() && !publisher.opening.expectsOtherHistory(publisher.history())) {
+            publisher.onRollback();
+        }
+        if (outbox.hasRoomForControl()) {
+            var _ = commands.ask(Request.ASK_HOLDER, publisher.client(), HolderQuery.FENCE)
+                    .thenAccept(holder -> onHolder(publisher, ticket, holder));
+        } else {
+            // The opening starts over once there is room.
+            publisher.opening.isAsking = false;
+            publisher.attend();
+        }
     }
 
     /**
@@ -140,6 +155,7 @@ record OpenRequests(
         if (publisher.window.twin && kind == HolderQuery.Kind.TWINS) {
             opening.expectedGeneration = HolderQuery.generation(holder);
         } else if (opening.resumes()
+                && opening.mayHaveWon(Open.generation(ticket))
                 && kind == HolderQuery.Kind.RESUMED_GATEWAY
                 && HolderQuery.resumeCode(holder) == Open.resumeCode(publisher.token)) {
             opening.endIfUnrecognised = (holder & HolderQuery.KNOWS_NONCES) != 0 ? Failure.FENCED : Failure.OPEN_AGAIN;

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every voter's volume is rolled back unannounced, and only a gateway knows that the stream had more. */
@@ -102,6 +103,23 @@ class RollbackBesideGatewayTest extends LossScenario {
                 .isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.LOST.reason()));
         assertEndedLoudly(resumed, 20);
         assertThat(leader().counter(Counter.FENCES)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "false, 2", "true, 1", "true, 2"})
+    void programThatResumesAtARelayLearnsOfItsLossThoughOthersHaveOpenedSince(boolean isTwin, int openings) {
+        Caller gateway = publishThrough(isTwin ? client.twin(CLIENT) : client.gateway(CLIENT), 10);
+        takeSnapshots();
+        Holder saved = publishThrough(gateway, 20).holder();
+        rollBack();
+        for (int i = 0; i < openings; i++) {
+            publishThrough(newClient().gateway(CLIENT), 11);
+        }
+
+        Caller resumed = newClient().resumeFor(saved, 1);
+
+        assertThat(publish(resumed, 21)).isEqualTo(new Outcome.Unknown(21, Failure.LOST.reason()));
+        assertEndedLoudly(resumed, 20);
     }
 
     @Test
