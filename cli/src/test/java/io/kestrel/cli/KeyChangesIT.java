@@ -560,6 +560,13 @@ class KeyChangesIT {
                 "it has no session",
                 () -> operator.takeStock(Duration.ofSeconds(10)).outdatedClients().stream()
                         .noneMatch(client -> client.keyId() == keyId));
+        // A command waits only 2 s for a node's list, and a node that has just started can take longer over its first.
+        Run.until("every node gives a list, and one has the reader", () -> {
+            Run readers = cluster.run("readers", "--json");
+            return readers.exitCode() == 0
+                    && !readers.stderr().contains("no list")
+                    && readers.stdout().contains(HexFormat.of().toHexDigits(keyId));
+        });
     }
 
     static void startAndSwitch(ProcessCluster cluster) {

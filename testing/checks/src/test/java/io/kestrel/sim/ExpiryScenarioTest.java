@@ -124,10 +124,6 @@ class ExpiryScenarioTest {
             stage.jumpAllClocks(-31 * DAY_NS);
             leader.losePower();
             leader.start();
-            // The next leader hears the stranded node, which then catches up and holds up only this one.
-            stage.venue.members.stream()
-                    .filter(member -> member != leader)
-                    .forEach(member -> Tools.task(member, "disk-cold-expiry").hold(5 * SECOND));
         }
 
         Reader reader = stage.read(leader, From.position(neverUploaded));
