@@ -341,6 +341,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [An independent check of the clients and connectors, at 2acda214](check-of-0.3.0-clients.md)
 - [An independent check of the operator's tools, at 2acda214](check-of-0.3.0-operators-tools.md)
 - [An independent check of the fixes to resumes, the C gateway, retries and silence](check-of-the-publishing-fixes.md)
+- [An independent check of the upgrade to 0.4.0, the guards on keys, and the feeds](check-of-the-upgrade-keys-and-feeds.md)
 - [Strict forms again, and the unreliable tests](strict-forms-again.md)
 - [Deleting wire version 8](deleting-version-8.md)
 - [The stream's start](the-streams-start.md)

@@ -618,6 +618,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-1040: a revoked relay went on serving over SoupBinTCP and C](access-1040-a-revoked-relay-went-on-serving.md)
 - [access-1041: after `format`, every revoked key worked again](access-1041-format-let-revoked-keys-back-in.md)
 - [access-1042: a C program read the whole stream with a key that it had made itself](access-1042-a-home-made-key-read-through-c.md)
+- [hang-1370: without a majority, an admin's C subscriber could not start](hang-1370-an-admins-c-subscriber-waited-for-a-leader.md)
 - [access-1043: a recorded order to expire deleted messages when it was sent again](access-1043-a-recorded-order-expired-messages.md)
 - [access-1044: `key revoke` reported success for an ID that was never issued](access-1044-a-mistyped-id-was-a-success.md)
 - [access-1046: whoever could write one object in the cold store revoked any key](access-1046-the-store-revoked-any-key.md)

@@ -415,6 +415,34 @@ class CClientIT {
             CDriver reader = subscriberAt(at, homeMade, 5000);
 
             assertThat(reader.awaitLine("")).startsWith("failed " + TIMED_OUT);
+
+            // An admin's key that is not proved turns to UDP, where the source checks it.
+            own.publish(1, "secret\n");
+            KeyFile.write(homeMade, root.issue(new Grant(0x4300, Grant.Role.ADMIN, 0, Integer.MAX_VALUE)));
+            assertThat(driver("subscriber", at, homeMade, 5000, FROM_START, 0).awaitLine(""))
+                    .startsWith("failed");
+        }
+    }
+
+    @Test
+    void onlyAnAdminsKeyStartsToReadWithoutAMajority() {
+        try (ProcessCluster own = ProcessCluster.started(3)) {
+            Path at = own.folder.resolve("c/relay");
+            CRelay.start(own, ProcessCluster.freePorts(2), at);
+            Path admins = own.addKey("admin", "--role=admin");
+            Path readers = own.addKey("reader", "--role=subscribe");
+            own.publish(1, "committed\n");
+            own.run("sub", "--json", "--from=start", "--via=udp", "--node=0").awaitJson(1);
+            own.kill(List.of(1, 2));
+            Run.until(
+                    "no node proves a key",
+                    () -> subscriberAt(at, readers, 3000)
+                            .awaitLine("")
+                            .contains("in touch with a leader accepts this key"));
+
+            CDriver admin = driver("subscriber", at, admins, PATIENT_MS, FROM_START, 0);
+
+            admin.opened().awaitLine("message");
         }
     }
 

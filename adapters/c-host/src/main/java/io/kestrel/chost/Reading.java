@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -32,7 +33,12 @@ final class Reading implements Role, Subscriber.Handler {
     }
 
     private static final String UNPROVEN =
-            "No node accepts this key, or none answers; check `kestrel status`, and that the key is current.";
+            "No node that is in touch with a leader accepts this key; check `kestrel status`, and that the key is current.";
+
+    /** No key is proved without a majority, but a node then serves an admin's. So after this long that key reads over UDP, where its source checks it. */
+    private static final long ADMINS_WAIT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long NEVER = Long.MAX_VALUE;
 
     /** Most polls fit in this. */
     private static final int POLL_ROOM_BYTES = 512 << 10;
@@ -57,6 +63,7 @@ final class Reading implements Role, Subscriber.Handler {
     private final UnsafeBuffer buffer;
     private final Outlet outlet;
     private final Function<From, Subscriber> subscribers;
+    private final Supplier<Subscriber> firstSubscriber;
     /** As {@link Hello#passed}. */
     private final long passed;
     /** Segments expire whole, so the library hears of each, and a resume reads little again. */
@@ -67,6 +74,10 @@ final class Reading implements Role, Subscriber.Handler {
     private final long behindAfterNs;
 
     private Subscriber subscriber;
+    private Via via = Via.AUTO;
+    /** It counts only until the key is first proved, so the subscriber that it replaces has never been polled. */
+    private long udpDueNs;
+
     /** It resumes from a bookmark, and may yet go on from {@link #passed} instead. */
     private boolean hasSecondStart;
 
@@ -101,10 +112,12 @@ final class Reading implements Role, Subscriber.Handler {
         this.keyId = hello.key.grant().keyId();
         this.behindAfterNs = cluster.settings().behindAfterNs();
         this.proof = new KeyProof(host, network, relay, hello.key);
+        this.udpDueNs = hello.key.grant().mayAdminister() ? host.bootClock().nanoTime() + ADMINS_WAIT_NS : NEVER;
         // With the relay named, it maps no other memory than that one's, whose revocations it can check.
-        Subscriber.Options options = new Subscriber.Options(Via.AUTO, List.of(relay.address())).with(hello.filter);
+        Supplier<Subscriber.Options> options =
+                () -> new Subscriber.Options(via, List.of(relay.address())).with(hello.filter);
         this.subscribers = from -> {
-            Subscriber started = new Subscriber(host, network, cluster, hello.key, from, options);
+            Subscriber started = new Subscriber(host, network, cluster, hello.key, from, options.get());
             started.keepToStream(hello.streamId());
             return started;
         };
@@ -116,15 +129,25 @@ final class Reading implements Role, Subscriber.Handler {
         this.notBeforeNs = from.kind() == From.Kind.TIME ? from.value() : ANY_TIME;
         // Only a bookmark is checked against the stream, so it is tried first.
         this.hasSecondStart = bookmark != null && hasGoneOn;
-        this.subscriber = bookmark == null
+        this.firstSubscriber = () -> bookmark == null
                 ? subscribers.apply(hasGoneOn ? From.position(passed) : from)
-                : new Subscriber(host, network, cluster, hello.key, bookmark, options);
+                : new Subscriber(host, network, cluster, hello.key, bookmark, options.get());
+        this.subscriber = firstSubscriber.get();
     }
 
     @Override
     public int poll(long atNs, long unpolledNs) {
         nowNs = atNs;
-        isProven = proof.poll(atNs);
+        isProven = via == Via.UDP || proof.poll(atNs);
+        if (isProven) {
+            udpDueNs = NEVER;
+        } else if (atNs >= udpDueNs) {
+            proof.close();
+            subscriber.close();
+            via = Via.UDP;
+            subscriber = firstSubscriber.get();
+            return 1;
+        }
         hasRoom = outlet.hasRoom(POLL_ROOM_BYTES);
         if (!isProven) {
             outlet.putObstacle(UNPROVEN);
