@@ -642,3 +642,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-1352: a dead relay's file let a live start with `Via.SHM` read over UDP](other-1352-a-dead-relay-let-a-live-start-use-udp.md)
 - [wrong-1365: after an outage, a woken SoupBinTCP publisher displaced a successor that had sent heartbeats](wrong-1365-a-soup-successor-stayed-unheard.md)
 - [wrong-1366: a C gateway whose messages had been rolled back was told only that it was fenced](wrong-1366-a-c-gateway-was-not-told-of-a-rollback.md)
+- [hang-1381: a node that died just after the raise held up every replay from the start](hang-1381-a-limit-from-before-the-raise.md)

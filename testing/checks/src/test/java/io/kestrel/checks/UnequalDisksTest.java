@@ -99,6 +99,24 @@ class UnequalDisksTest extends UnequalDisksScenario {
         cluster.await("it has found the start", subscriber::isLocated);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void voterThatDiesRightAfterTheRaiseIsNotTakenToKeepMoreThanItsEquals(int victim) {
+        begin(Disaster.atEarlierVersion(false));
+        limitBySize(cluster.sites);
+        publish(900);
+        // Its peers last hear of its limit before the raise, when that still counted its spare segments.
+        cluster.sites.forEach(
+                site -> cluster.fabric.setBlocked(site.host, cluster.cluster.notaryAddress(victim), true));
+        new Recoveries(cluster).raiseVersion();
+        cluster.sites.get(victim).kill();
+        publish(200);
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error)
+                .isNull();
+    }
+
     @Test
     void streamStartsWithWhatOnlyAStandbyKeeps() {
         begin(new Disaster(2, 3, false));

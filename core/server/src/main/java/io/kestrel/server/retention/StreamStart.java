@@ -154,8 +154,12 @@ public final class StreamStart {
     public int sizeLimitOf(int slot) {
         ArchiveStatus last = peers.last(slot);
         long bytes = slot == node.slot()
-                ? ownLimitBytes()
-                : last == null ? 0 : last.expiry().sizeLimitBytes();
+                ? inPresentTerms(ownLimitBytes, true)
+                : last == null
+                        ? 0
+                        : inPresentTerms(
+                                last.expiry().sizeLimitBytes(),
+                                last.expiry().clusterVersion() < ClusterVersion.RELEASE_0_4);
         LoggedExpiry.State logged = log.committed();
         if (bytes == 0 && orders.wasGivenUp(slot)) {
             return 0;
@@ -171,13 +175,14 @@ public final class StreamStart {
                 : (int) Math.min(NO_LIMIT, bytes / node.geometry().segmentBytes());
     }
 
-    private long ownLimitBytes() {
-        long bytes = ownLimitBytes;
+    /** A member that went silent before it had told of the raise is still known by a limit that counts its spare segments. */
+    private long inPresentTerms(long limitBytes, boolean countsSpares) {
         long spareBytes = node.geometry().bytesOf(node.settings().spareSegments());
-        return limitsCountSpares() || bytes == Long.MAX_VALUE || bytes <= spareBytes ? bytes : bytes - spareBytes;
+        boolean isAsWanted = !countsSpares || limitsCountSpares() || limitBytes == Long.MAX_VALUE;
+        return isAsWanted || limitBytes <= spareBytes ? limitBytes : limitBytes - spareBytes;
     }
 
-    /** Before version 10 they did, and so each node had to guess that a silent member has as many spare segments as it has itself. */
+    /** Before version 10 a limit counts the spare segments, and so each node had to guess that a silent member has as many spare segments as it has itself. */
     private boolean limitsCountSpares() {
         return state.version().inForce() < ClusterVersion.RELEASE_0_4;
     }
