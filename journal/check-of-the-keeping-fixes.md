@@ -36,7 +36,7 @@ Nothing failed, and no full collection was forced. But a service that allocates 
 
 - If a larger member is away, no gateway but the probe need finish with a bare majority, even one that retries nothing old. All must still finish once every member is back.
 - A larger member that is still faulty need have sealed nothing, even of what every member keeps. Once one has been damaged, any reader may be told that older positions are missing, though it was repaired or another member has them.
-- No group is tied to one node. **That changes the workload to avoid an open bug,** "missing" after 6 s and not 3, which has no test.
+- No group is tied to one node. **That changes the workload to avoid an open bug,** "missing" after 6 s and not 3, which has no test. It has since been fixed as [slow-1380](bugs/slow-1380-a-group-learned-twice-what-is-missing.md), and groups are tied again.
 
 ## Leads that were not tried
 

@@ -73,6 +73,6 @@ The first 1,500 runs of the new code failed 16 times, and the next 2,200 seven t
 | Retries of old numbers, or a reader, waited while the member that keeps more was down. | As the manual says. Such runs ask the bare majority only for what every member keeps. |
 | A last copy was damaged, so a reader was told "missing", or its node could not seal it. | Nobody can repair that. We first let such a node count as healed, and the simulator then damaged the only other copy. |
 | A reader passed over what a new member had finished copying a millisecond before. | The member had yet to say what it keeps. The start is mended once it has, so it counts from 600 ms after its first standing. This is what is left of [wrong-532](bugs/wrong-532-a-raised-budget-hid-a-silent-standby.md). |
-| A group that was tied to a small node was told "missing" after 6 s, not 3. | Open: a member waits on the shared reader, and then on its own. Those runs tie no group to one node. |
+| A group that was tied to a small node was told "missing" after 6 s, not 3. | A bug: [slow-1380](bugs/slow-1380-a-group-learned-twice-what-is-missing.md). Until it was fixed, those runs tied no group to one node. |
 
 After that, one of 4,500 runs failed. In seed 23331, twins that were over a thousand numbers behind did not finish within 5 s while only a follower and a standby had those numbers. We have not traced it.

@@ -635,6 +635,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-1323: `verify` passes a cold store from which the sealed end cannot be restored](wrong-1323-verify-passes-a-rotted-signature.md)
 - [wrong-1324: `verify` calls the cold tier intact, though one of its two stores is empty](wrong-1324-verify-overlooks-a-store.md)
 - [slow-1340: on some seeds, sweeps miss the times that their tests first asked for](slow-1340-sweeps-miss-their-times.md)
+- [slow-1380: a group's members were told one after another that the same bytes are missing](slow-1380-a-group-learned-twice-what-is-missing.md)
 - [hang-1360 and other-1361: the highest `max_sessions` left no room for filters, and 0.3.0's heap was refused](hang-1360-the-highest-max-sessions-left-no-room-for-filters.md)
 - [loss-1355: with a gap in the cold store, expiry passed a legal hold](loss-1355-a-gap-let-expiry-pass-a-hold.md)
 - [wrong-1350: an `OutputReader` from `LIVE` repeated old outputs after a reboot](wrong-1350-a-live-reader-repeated-old-outputs.md)

@@ -196,13 +196,18 @@ final class GroupReader implements Subscriber.Handler {
     /** While it has no source: lets go of the members that do not need what it lacks. They may gather again once it has one. */
     void releaseThoseAhead(long nowNs) {
         gathersUntilNs = nowNs + GATHERING_NS;
-        Geometry geometry = context.cluster.settings().geometry();
         for (GroupMember member : List.copyOf(waiting)) {
-            if (member.state == State.WAITING && member.place.strideStart(geometry) > subscriber.cursor.offset()) {
+            if (isInALaterStride(member)) {
                 hasKeptOthersWaiting = true;
                 leave(member, null);
             }
         }
+    }
+
+    /** A reader of that member's own would begin at the start of its stride. So only one in a later stride can do without what this one needs next. */
+    private boolean isInALaterStride(GroupMember member) {
+        Geometry geometry = context.cluster.settings().geometry();
+        return member.state == State.WAITING && member.place.strideStart(geometry) > subscriber.cursor.offset();
     }
 
     /** Tells the members that have waited for it for too long, and returns them in the order of their positions. */
@@ -256,9 +261,12 @@ final class GroupReader implements Subscriber.Handler {
         long segmentBytes = context.cluster.settings().segmentBytes();
         long restBytes = why instanceof ExpiredException ? ~subscriber.cursor.offset() & segmentBytes - 1 : 0;
         long lastNeeded = restBytes > 0 ? subscriber.position() + restBytes : passed;
+        // Another reader that needs the same missing bytes would take three seconds more to say so.
+        boolean isMissing = subscriber.sources.isMissing();
         for (GroupMember member : members()) {
             boolean isReached = member.state == State.SERVED || member.place.position <= lastNeeded || isSearching();
-            leave(member, isReached && !member.isClosed ? why : null);
+            boolean sharesTheFault = isReached || (isMissing && !isInALaterStride(member));
+            leave(member, sharesTheFault && !member.isClosed ? why : null);
         }
     }
 

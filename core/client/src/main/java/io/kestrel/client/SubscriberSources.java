@@ -272,6 +272,11 @@ final class SubscriberSources implements AutoCloseable {
         return isUnsupplied() && upstream.diagnosis().seemsExpired();
     }
 
+    /** Whether the nodes have long said that what comes next is missing. */
+    boolean isMissing() {
+        return local.terms() == null && upstream != null && upstream.diagnosis().isMissing();
+    }
+
     /** Whether the source has spoken of more than has arrived. */
     boolean isOwedBytes() {
         return local.terms() == null && upstream != null && upstream.commit() > chain.position();

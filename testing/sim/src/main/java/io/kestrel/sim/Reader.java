@@ -65,10 +65,7 @@ abstract class Reader extends Actor {
             options = new Subscriber.Options(Via.AUTO, venue.cluster.relays().subList(0, 1))
                     .with(Filter.topic(picking.nextInt(Entry.TOPICS)).orClient(picking.nextInt(100)));
         }
-        // A group that is tied to a node which keeps less takes twice as long as a lone reader to say so, which is
-        // longer than a run waits.
-        boolean mayBeGroup = options.feeds().isEmpty() || !venue.budgets.areUnequal();
-        return venue.world.stream("whether a reader is a group").chance(0.3) && mayBeGroup
+        return venue.world.stream("whether a reader is a group").chance(0.3)
                 ? new ReaderGroup(venue, host, from, options).run(options)
                 : start(venue, host, from, options);
     }
