@@ -247,6 +247,21 @@ class ServiceTest {
     }
 
     @Test
+    void copyKeepsItsNewestThreeSnapshotsAndOneMoreForEachDoublingOfAge() {
+        startCluster();
+        start(new Counting(), true);
+        startSaver(new Counting());
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen();
+        for (int i = 0; i < 32; i++) {
+            gateway.publish(1);
+            rig.world.runFor(SECOND / 3);
+        }
+
+        assertThat(folder.toFile().list((_, name) -> name.endsWith(".snapshot")))
+                .hasSizeBetween(4, 9);
+    }
+
+    @Test
     void damagedSnapshotAndOneOfALaterVersionArePassedOver() throws IOException {
         startCluster();
         start(new Counting(), true);
