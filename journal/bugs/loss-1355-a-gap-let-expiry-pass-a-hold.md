@@ -14,10 +14,11 @@ The last expired segment was then absent, which each node takes to show that no 
 |---|---|
 | Take the rule out again. | Not built. One lost segment would again stop all expiry. |
 | Ask about all of those objects in every round. | Not built. They may be most of the store, and stay until an operator moves them. |
-| **Ask once, when something after the gap is first due, and remember how far that has got.** | Chosen. It is repeated after a restart, or by the next node that holds the lease. |
+| Ask once, when something after the gap is first due, and remember how far that has got. | The first fix. An independent reading showed that it missed every lock that was set later, which 0.3.0 honoured. |
+| **Ask afresh before each sweep that deletes.** | Chosen. Nothing is asked while nothing is due. |
 
-**Still so.** A lock that is set on such an object after it was asked about keeps only that object, until the pass is repeated. A folder has no locks to ask about, so an immutable file before a gap keeps only itself.
+**Still so.** A lock that is set on such an object between the question and that one sweep does not stop the sweep. A folder has no locks to ask about, so an immutable file before a gap keeps only itself.
 
-**Test.** `DeletionProofTest.heldSegmentBeforeAGapStaysReadable...`.
+**Tests.** `DeletionProofTest.heldSegmentBeforeAGapStaysReadable...` and `holdThatIsSetBeforeAGapAfterAnExpiry...`.
 
-**Cost.** Up to three requests for each object before the gap, one after another. Expiry after the gap waits for them: by arithmetic, 0.6 s a segment at 100 ms a request.
+**Cost.** Up to three requests for each object before the gap, one after another. Each sweep after the gap waits for them, so with many such objects expiry falls behind until an operator moves them aside: by arithmetic, 0.6 s a segment at 100 ms a request.

@@ -264,6 +264,26 @@ class DeletionProofTest extends ForkScenario {
     }
 
     @Test
+    void holdThatIsSetBeforeAGapAfterAnExpiryStopsTheNext() {
+        begin(1, true);
+        publish(3600);
+        objects()
+                .subMap(Index.stem(20L * SEGMENT_BYTES), Index.stem(23L * SEGMENT_BYTES))
+                .clear();
+        replaceDisks(3);
+        expireBefore(30);
+        cluster.world.runFor(30 * SECOND);
+
+        cluster.bucket.hold(name -> name.contains(Index.stem(3L * SEGMENT_BYTES)));
+        expireBefore(40);
+        cluster.world.runFor(30 * SECOND);
+
+        assertThat(ColdScenario.segmentsIn(cluster.bucket))
+                .map(segment -> segment / SEGMENT_BYTES)
+                .containsSequence(18L, 19L, 30L, 31L);
+    }
+
+    @Test
     void nodeWithoutTheSealsOfALongGapTakesThemFromItsPeerWithoutDelayOrWarning() {
         begin(1, true);
         publish(3600);

@@ -91,6 +91,8 @@ final class ColdExpiry extends ColdJob {
         String unlockedBefore = lastUnlocked;
         guard.runPinned(
                 () -> hasDeleted = first < limit && (expire(names, limit, oldest) || expireAfterGap(limit, oldest)));
+        // A lock may be set at any time, so the answers about locks are good for one sweep only.
+        lastUnlocked = hasDeleted ? "" : lastUnlocked;
         if (first != Long.MAX_VALUE && node.isVoter()) {
             // The store may have been full at the deletion, or been set up after something had expired.
             stored.forEach(copy -> copy.extendTo(Math.min(segments.expiry().end(), first)));
