@@ -349,3 +349,4 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Messages that do not fit a packet](messages-that-do-not-fit.md)
 - [A port for presence](a-port-for-presence.md)
 - [An independent check of the budget](check-of-the-budget.md)
+- [What the first fixes of 0.4.0 cost](cost-of-the-first-fixes.md)

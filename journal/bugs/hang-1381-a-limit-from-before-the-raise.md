@@ -6,4 +6,6 @@
 
 **Fix.** A limit is read in the sense of the version that came with it.
 
+**Still so.** For a limit from before the raise, a node takes the silent member to have as many spare segments as it has itself, as 0.3.0 always did.
+
 **Test.** `UnequalDisksTest.voterThatDiesRightAfterTheRaise...`. Its first form killed the node at once after the raise, and passed: the simulated peers had already heard the new limit. It fails only with the node's account cut off across the raise.

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
-import io.kestrel.client.Via;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -75,8 +74,9 @@ class ListOfStoresIT {
                         "cold_store=[\"" + folder + "\",\"s3://archive/orders\"]",
                         "cold_endpoint=" + s3.endpoint(),
                         SMALL_DISK);
-                // A new cluster takes no request until it has adopted the bucket, and S3 clients take seconds to start.
-                Kestrel kestrel = cluster.connect(Via.AUTO)) {
+                Kestrel kestrel = Kestrel.connect(cluster.file)) {
+            // A new cluster takes no request until it has adopted the bucket, and S3 clients take seconds to start.
+            cluster.pub("first\n", "--client=8", "--timeout=60s").succeeds();
             Gateway gateway = kestrel.gateway(9);
             Random random = new Random(1);
             byte[][] messages = new byte[32][16 << 10];
